@@ -2,11 +2,10 @@
 
 import pytest
 
-from carousel.errors import BadInput
-from tests.support.expected_failures import known, need
+from carousel.errors import BadInput, Conflict
+from tests.support.expected_failures import need
 from tests.support.requests import small
 
-OPEN = known("journal/bugs/accepted-file-is-refused-after-upgrade.md")
 GROUPS = "protocol.template.check_for_groups"
 LONG_PATH = f'destination = {{url = "FOLDER", path = "{"{task}/" * 16}{{file}}"}}'
 
@@ -16,12 +15,8 @@ LONG_PATH = f'destination = {{url = "FOLDER", path = "{"{task}/" * 16}{{file}}"}
     [
         (GROUPS, 'inputs = {files = ["*"], files_per_task = 2}'),
         (GROUPS, 'inputs = {outputs_of = "reco", files_per_task = 2}'),
-        pytest.param("inputs.listings.pattern_fault", 'inputs.files = ["**/*"]', marks=OPEN),
-        pytest.param(
-            "coordinator.bounds._check_destination",
-            f'inputs.files = ["*"]\n{LONG_PATH}',
-            marks=OPEN,
-        ),
+        ("inputs.listings.pattern_fault", 'inputs.files = ["**/*"]'),
+        ("coordinator.bounds._check_destination", f'inputs.files = ["*"]\n{LONG_PATH}'),
     ],
     ids=["groups", "step", "stars", "path"],
 )
@@ -42,3 +37,9 @@ async def test_a_repeat_is_not_refused(tmp_path, tmp_path_factory, monkeypatch, 
             earlier.setattr(f"carousel.{check}", lambda _: None)
             need(not await refusal())
         assert not await refusal()
+        assert not (await client.submit_together([file]))[0].submitted.outcome.changed
+        accepted = file.read_text()
+        for other in (accepted.replace('"old"', '"new"'), f"retries = 9\n{accepted}"):
+            file.write_text(other)
+            with pytest.raises((BadInput, Conflict)):
+                await client.submit(file)

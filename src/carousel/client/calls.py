@@ -432,6 +432,12 @@ class AsyncClient:
     ) -> list[answers.Acceptance]:
         from carousel.client import submission
 
+        for draft in drafts:
+            if draft.refusal_if_new:
+                try:  # under a known name, the cluster takes nothing but a repeat
+                    await self.campaign(draft.spec.name)
+                except NotFound:
+                    raise draft.refusal_if_new from None
         try:
             bodies = []
             for draft in drafts:

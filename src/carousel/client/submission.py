@@ -15,8 +15,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from carousel.client import exports
-from carousel.errors import CarouselError, Conflict
-from carousel.inputs.campaign import read
+from carousel.errors import BadInput, CarouselError, Conflict
+from carousel.inputs.campaign import read_as_repeat
 from carousel.inputs.document import Document
 from carousel.inputs.selection import rules_of, with_rules
 from carousel.protocol.api import MAX_ENCLOSED_BYTES, Submission
@@ -43,6 +43,7 @@ class Draft:
     selection: pa.Table
     path: Path | None
     unknown_to: Path | None
+    refusal_if_new: BadInput | None = None
 
     @property
     def list_path(self) -> Path:
@@ -65,12 +66,14 @@ def _in_turn() -> Iterator[None]:
 @_in_turn()
 def draft(source: Source, pools: Collection[str], unknown_to: Path | str | None) -> Draft:
     source = Path(source) if isinstance(source, str) else source
-    spec, selection = source if isinstance(source, tuple) else read(source, pools)
+    spec, selection, refusal = (
+        (*source, None) if isinstance(source, tuple) else read_as_repeat(source, pools)
+    )
     if isinstance(source, AsNamed) and not spec.outputs_of:
         rules = msgspec.structs.replace(rules_of(selection), as_named=True)
         selection = with_rules(selection, rules)
     path = source if isinstance(source, Path) else None
-    return Draft(spec, selection, path, Path(unknown_to) if unknown_to else None)
+    return Draft(spec, selection, path, Path(unknown_to) if unknown_to else None, refusal)
 
 
 def parents_first(drafts: list[Draft]) -> list[Draft]:

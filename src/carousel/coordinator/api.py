@@ -474,7 +474,7 @@ async def _inventory(leading: LeaderContext, request: web.Request) -> object:
 
 async def _submit(leading: LeaderContext, request: web.Request) -> object:
     body = await _body(request, Submission | list[Submission])
-    bounds.check_submissions(given := body if isinstance(body, list) else [body])
+    bounds.check_submissions(given := body if isinstance(body, list) else [body], leading.catalog)
     if given[0].sample:
         spec = access.within_priority(request, leading.catalog, given[0].spec)
         given = [msgspec.structs.replace(given[0], spec=spec)]
@@ -494,7 +494,7 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
 
 
 async def _plan(leading: LeaderContext, request: web.Request) -> object:
-    bounds.check_submission(submission := await _body(request, Submission))
+    bounds.check_submission(submission := await _body(request, Submission), leading.catalog)
     access.check_group(request, leading.catalog, leading.site, submission.spec)
     async with leading.plan_turns:
         with _uploaded(leading, submission) as submission:

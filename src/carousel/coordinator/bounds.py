@@ -6,6 +6,7 @@ They are not on the types, since those are stored too, and what was once accepte
 import msgspec
 from msgspec.structs import asdict, replace
 
+from carousel.core.catalog.state import Catalog
 from carousel.core.steps.patterns import has_wildcard
 from carousel.errors import BadInput, TooLarge
 from carousel.inputs.matching import MAX_WILDCARD_PATTERNS
@@ -40,22 +41,22 @@ def check_body(body: bytes, *, names_tasks: bool) -> None:
         raise TooLarge("the request has more values than 1 MiB of settings can have")
 
 
-def check_submissions(submissions: list[Submission]) -> None:
+def check_submissions(submissions: list[Submission], catalog: Catalog) -> None:
     if not 0 < len(submissions) <= MAX_TOGETHER:
         raise BadInput(f"submit 1 to {MAX_TOGETHER} campaigns at a time")
     if len(submissions) > 1 and any(each.sample for each in submissions):
         raise BadInput("a sample is submitted by itself")
     for each in submissions:
-        check_submission(each)
+        check_submission(each, catalog)
 
 
-def check_submission(submission: Submission) -> None:
+def check_submission(submission: Submission, catalog: Catalog) -> None:
     reading = submission.spec.outputs_of
     for sample in submission.sample, reading and reading.sample:
         if sample and sample > MAX_ROWS:
             raise BadInput(f"a sample may have {MAX_ROWS:,} tasks at most")
     require_small(submission.spec, "a campaign's settings")
-    if submission.spec.destination:
+    if submission.spec.destination and not _was_accepted(submission.spec, catalog):
         _check_destination(submission.spec.destination)
     if reading:
         if any(len(name) > MAX_FILE_NAME_BYTES for name in (*reading.files, *reading.shared)):
@@ -65,6 +66,11 @@ def check_submission(submission: Submission) -> None:
                 f"`files` has {wild:,} patterns with wildcards, but the limit is "
                 f"{MAX_WILDCARD_PATTERNS}. Whole names do not count"
             )
+
+
+def _was_accepted(spec: c.CampaignSpec, catalog: Catalog) -> bool:
+    known = spec.name in catalog.campaign_ids
+    return known and catalog.campaign(spec.name).facts.declared.spec == spec
 
 
 def _check_destination(to: c.Destination | c.DestinationChange) -> None:

@@ -83,6 +83,16 @@ def read(
     source: Path | Mapping[str, Any], pools: Collection[str] | None = None
 ) -> tuple[CampaignSpec, pa.Table]:
     """The campaign and its selection. Given the site's `pools`, any other pool is refused."""
+    spec, chosen, refusal = read_as_repeat(source, pools)
+    if refusal:
+        raise refusal
+    return spec, chosen
+
+
+def read_as_repeat(
+    source: Path | Mapping[str, Any], pools: Collection[str] | None
+) -> tuple[CampaignSpec, pa.Table, BadInput | None]:
+    """Read a campaign that an earlier release may have accepted, with any refusal if it is new."""
     document = Dictionary(source) if isinstance(source, Mapping) else Document(source)
     document.refuse_unknown((), document.data, _TOP_KEYS)
     inputs = _read_inputs(document)
@@ -103,8 +113,8 @@ def read(
             group_by=inputs.group_by,
             with_raw=inputs.with_raw,
         )
-        return replace(spec, outputs_of=reading), chosen
-    return spec, chosen
+        spec = replace(spec, outputs_of=reading)
+    return spec, chosen, _double_star(document, inputs, spec.destination)
 
 
 def _shared_by_all(document: Document, inputs: _Inputs) -> list[str]:
@@ -193,7 +203,10 @@ def read_routes(path: Path) -> tuple[Route, ...]:
     document = Document(path)
     if not (routes := "destination" in document.data and _destination(document).get("routes")):
         raise document.error((), "it has no [[destination.routes]]")
-    return document.convert(("destination",), {"url": "", "routes": routes}, Destination).routes
+    to = document.convert(("destination",), {"url": "", "routes": routes}, Destination)
+    if refusal := _double_star(document, _Inputs(), to):
+        raise refusal
+    return to.routes
 
 
 def _destination(document: Document) -> dict[str, Any]:
@@ -216,7 +229,6 @@ def _destination(document: Document) -> dict[str, Any]:
             place["url"] = str(_beside(document, url).resolve())
         if isinstance(place.get("files"), str):
             place["files"] = [place["files"]]
-        _refuse_double_star(document, (*keys, "files"), place.get("files"))
     return table
 
 
@@ -265,10 +277,16 @@ def _refuse_variable(document: Document, keys: Keys, value: object) -> None:
         raise document.error(keys, f"nothing expands {found[0]} here: write the path out")
 
 
-def _refuse_double_star(document: Document, keys: Keys, patterns: object) -> None:
-    for pattern in patterns if isinstance(patterns, list | tuple) else ():
-        if cause := listings.pattern_fault(str(pattern)):
-            raise document.error(keys, cause)
+def _double_star(document: Document, inputs: _Inputs, to: Destination | None) -> BadInput | None:
+    found: dict[Keys, Sequence[str] | None] = {
+        ("inputs", key): getattr(inputs, key) for key in ("datasets", "files", "shared")
+    }
+    for number, route in enumerate(to.routes if to else ()):
+        found["destination", "routes", number, "files"] = route.files
+    for keys, patterns in found.items():
+        for cause in filter(None, map(listings.pattern_fault, patterns or ())):
+            return document.error(keys, cause)
+    return None
 
 
 def _deadline(text: str) -> float:
@@ -332,7 +350,6 @@ def _read_inputs(document: Document) -> _Inputs:
     for key in ("datasets", "files", "shared", "columns"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
-        _refuse_double_star(document, ("inputs", key), table.get(key))
     if isinstance(size := table.get("bytes_per_task"), str):
         keys = ("inputs", "bytes_per_task")
         table["bytes_per_task"] = _parsed(document, keys, size, units.parse_size)
