@@ -6,8 +6,9 @@ Found by a model tester, on real processes.
 
 **Cause.** The new refusals came before a submission was known for a repeat.
 
-**Fix.** Commands for groups are checked only under a new name. The core refuses any other command under a known one. **The other two are open**, and the changelog has them as breaks.
+**Fix.** Commands for groups are checked only under a new name. The core refuses any other command under a known one.
+Likewise the client refuses `**/`, still with its line, only once the cluster has said that the name is new. The limit on `path` spares settings that equal those first accepted under that name.
 
 **Test.** tests/coordinator/test_repeats_after_upgrade.py.
 
-**Cost, and what else was considered.** No fix of those two was tried. `**/` is refused as the file is read, with its line and with no cluster at hand. The limit on `path` guards the leader before it looks at any name.
+**Cost, and what else was considered.** One more request for a file with `**/`, so `submit` needs the cluster to refuse it. Sparing any `path` under a known name would let a huge one reach the leader's checks.

@@ -11,3 +11,5 @@ Found by a model tester, on real processes.
 **Test.** `test_an_outage_behind_a_redirector_leaves_no_redirect_to_spare`, and `test_a_redirected_release_is_not_sent_again` with two.
 
 **Cost, and what else was considered.** One cancel of an unknown request for each start or lost reply, and about ten behind two redirectors.
+
+**Since replaced.** The probe [stopped all reads at some sites](refused-probe-behind-redirector-stops-all-reads.md), and is gone.

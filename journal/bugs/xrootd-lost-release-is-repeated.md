@@ -14,4 +14,4 @@ Found by a model tester, on real processes.
 
 **What that missed** (`release-through-redirector-is-repeated`). A redirected request is retried at the redirector, without that line, and no other line is logged only then.
 So these calls also get just the redirects that they need. A harmless cancel [counts those](restart-behind-redirector-repeats-release.md) at first, and after each lost reply. `test_a_redirected_release_is_not_sent_again` has one manager and two.
-A site whose chain of redirects gets shorter, or differs by path, leaves a redirect to spare until the next count.
+The count, and the full log, have [since been replaced](busy-answer-behind-redirector-leaks-pin.md).

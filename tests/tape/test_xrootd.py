@@ -282,6 +282,18 @@ async def test_an_error_behind_redirectors_is_no_lost_reply(
         assert len(sent) == 2
 
 
+async def test_a_redirected_call_needs_no_other_request(site, port, tmp_path_factory, monkeypatch):
+    monkeypatch.setitem(globals(), "CANCEL", 0)  # so that the relay notes those too
+    settings = MANAGER % (free_port(), back := free_port())
+    with serving(tmp_path_factory.mktemp("m"), settings) as front:
+        async with contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it:
+            async with breaking_once(port, sent := ["no break"], back):
+                await it.release("1", ["/raw/a"])
+            with pytest.raises(NotDone):
+                await it.release("1", ["/raw/a"])
+    assert sent == ["no break", 1]
+
+
 async def test_a_reply_is_lost_though_the_redirector_has_gone_too(site, port, tmp_path_factory):
     with contextlib.ExitStack() as manager:
         async with breaking_once(port, [], before=manager.close) as back:
