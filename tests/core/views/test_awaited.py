@@ -368,3 +368,22 @@ def test_a_wait_behind_held_pairs_ends_beside_a_barred_sharer_on_a_busy_site():
     site.head("other", each(range(400)))
     site.wait(6_000)
     assert site.status("reco").ending == "held"
+
+
+def test_status_answers_between_a_new_plan_and_its_first_budgets(monkeypatch):
+    site, seen = Works(700, shares=(128,)), []
+    job_done = site.engine.job_done
+
+    def then_ask(*given):
+        job_done(*given)
+        if not site.engine.scheduler.admission.course:
+            seen.extend(site.engine.scheduler.figures.status().campaigns)
+
+    site.head("request", [[0]], seconds=5_000)
+    site.head("production", each(range(300, 700)))
+    site.wait(300)
+    monkeypatch.setattr(site.engine, "job_done", then_ask)
+    scheduler = site.engine.scheduler
+    scheduler.entrance.seat([scheduler.queues.requests[0]])  # it takes the production's column
+    site.wait(100)
+    assert "production" in [row.name for row in seen]

@@ -213,12 +213,14 @@ class Awaited:
         return queue.campaign.reads_tape and self._of.preemption.owes_a_sweep(queue)
 
     def _reads_for(self, other: TaskQueue, queue: TaskQueue) -> bool:
-        of, progress = self._of, self._of.admission.progress
+        of, course = self._of, self._of.admission.course
         is_barred = self._is_at_rest and other.id in of.admission.budgets.held_up
-        if is_barred or not (progress and of.queues.readers):
+        if is_barred or not of.queues.readers:
             return False
+        if not course:  # a new plan has no budgets yet
+            return True
         if other.id in of.admission.budgets.accounts and other.open_tasks:
-            columns = progress.column[queue.id], progress.column[other.id]
+            columns = course.progress.column[queue.id], course.progress.column[other.id]
             shared_bytes = float(of.admission.budgets.shared[columns])
             return shared_bytes >= 1 and not self._bars_for_good(queue, other, shared_bytes)
         files = np.unique(

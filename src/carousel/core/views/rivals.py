@@ -70,9 +70,10 @@ def in_its_pools(of: Observed, queue: TaskQueue) -> list[TaskQueue]:
 
 def with_backlogs(of: Observed, queue: TaskQueue) -> list[TaskQueue]:
     """Those that are over budget, and so keep a large part of its unread files on tape."""
-    budgets, progress = of.admission.budgets, of.admission.progress
-    if not (progress and queue.id in budgets.accounts):
+    budgets, course = of.admission.budgets, of.admission.course
+    if not (course and queue.id in budgets.accounts):  # with no course, they are an earlier plan's
         return []
+    progress = course.progress
     shared = budgets.shared[own := progress.column[queue.id]]
     return [
         of.queues.all[one]

@@ -94,8 +94,8 @@ def _own_tasks(context: Context, of: Observed, queue: TaskQueue) -> str:
 
 
 def _others(context: Context, of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
-    progress, shared = of.admission.progress, of.admission.budgets.shared
-    columns = progress.column if progress and len(shared) == len(progress.campaigns) else {}
+    course, shared = of.admission.course, of.admission.budgets.shared
+    columns = course.progress.column if course else {}
     small = RIVAL_FRACTION * queue.open_tasks < context.settings.seats.request_inputs
     harmless = () if small and forecaster.limit(queue.id) == "slots" else of.queues.requests
     for other in [it for n, it in of.queues.running.items() if n not in harmless or n in columns]:
