@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import threading
 import zlib
 
@@ -9,15 +10,18 @@ import pytest
 
 from carousel.client import Client
 from carousel.config import Endpoint
-from carousel.errors import BadInput
+from carousel.errors import BadInput, Unavailable
 from carousel.net.ports import free_port
 from carousel.protocol import delivery as m
 from carousel.protocol import destination
 from carousel.storage.export import grid_server
 from carousel.storage.export.dav import Dav
+from carousel.storage.export.endpoints import Endpoints
+from carousel.storage.export.place import Draft
 from carousel.storage.export.xrootd import Xrootd
 from tests.support.clusters import Shell, write_files
 from tests.support.expected_failures import known, need
+from tests.support.export_races import write_of
 from tests.support.exports import (
     LARGE,
     SMALL,
@@ -320,21 +324,33 @@ def test_a_campaign_is_delivered_redone_collected_and_restored(tmp_path, grid):
     assert list(standing(grid.out / "reco").values()).count(b"good\n") == 1
 
 
-@known("journal/bugs/late-write-replaces-delivered-file.md")
-async def test_a_late_move_at_a_redirector_leaves_the_delivered_file_alone(rig, grid, monkeypatch):
-    def late(self, old, new, *more, move=Dav.move):
-        if new.endswith("/a"):
-            delivered.write_bytes(SMALL)  # by the other holder, after this one's last look
-            inodes.append(delivered.stat().st_ino)
+@pytest.mark.parametrize("second", ["s2", "s1"], ids=["the other holder", "after a restart"])
+@both
+async def test_a_late_move_at_a_redirector_leaves_the_delivered_file_alone(
+    rig, grid, monkeypatch, second
+):
+    server, notes, inodes = SERVERS[grid.scheme], [], []
+
+    def add(node):
+        facts = {"draft": Draft("1-id/a", 1, node), "holders": ["s1", "s2"], "note": notes.append}
+        return place.add(dataclasses.replace(write_of(SMALL), **facts))
+
+    def late(self, old, new, *more, move=server.move):
+        if new.endswith("/a") and len(notes) == 1:
+            if second == "s1":
+                place.discard(notes[0])
+            assert add(second)
+            inodes.append((grid.out / "1-id/a").stat().st_ino)
         return move(self, old, new, *more)
 
-    delivered, inodes = grid.out / "1-id/a", []
-    monkeypatch.setattr(Dav, "move", late)
-    monkeypatch.setattr(Dav, "is_redirector", lambda *_: True)
-    port = grid.enter_context(grid.server())
-    url, its = grid.add_endpoint(rig.site.folder, port), await parcel(rig, 1, {"a": SMALL}, OWN)
-    need(arrived(await rig.ask(lambda token: m.DeliverOutputs(token, url, "", [its]))) and inodes)
-    assert inodes == [delivered.stat().st_ino]
+    monkeypatch.setattr(server, "move", late)
+    monkeypatch.setattr(server, "is_redirector", lambda *_: True)
+    url = grid.add_endpoint(rig.site.folder, grid.enter_context(grid.server()))
+    with contextlib.closing(Endpoints(rig.site.folder, "s1")) as endpoints:
+        place = await asyncio.to_thread(endpoints.open, url)
+        with contextlib.suppress(Unavailable):
+            await asyncio.to_thread(add, "s1")
+    assert inodes == [(grid.out / "1-id/a").stat().st_ino] and tree(grid.out) == {"1-id/a": SMALL}
 
 
 @both
@@ -344,3 +360,20 @@ async def test_a_look_counts_only_whole_files(rig, grid):
     (grid.out / "1-id/a").unlink()
     (grid.out / "2-id/a").write_bytes(b"")
     assert (await find(rig, url, *its)).found == [False, False, True]
+
+
+@known("journal/bugs/full-destination-cannot-be-collected.md")
+async def test_tombstones_find_room_at_a_full_site(rig, grid, monkeypatch):
+    def put(self, path, body, then=Dav.put):
+        if used_bytes() + body.size > quota_bytes:
+            raise Unavailable("507 Insufficient Storage")
+        then(self, path, body)
+
+    def used_bytes():
+        return sum(it.stat().st_size for it in grid.out.rglob("*") if it.is_file())
+
+    url, tombstones = serve(grid, rig), [m.Entry("collected", "1-id", "reco", "task", 1, 1, 1)]
+    need(arrived(await deliver(rig, url, await parcel(rig, 1, {"a": SMALL}, OWN))))
+    quota_bytes = used_bytes()
+    monkeypatch.setattr(Dav, "put", put)
+    assert not (await rig.ask(lambda n: m.WriteManifest(n, url, "", "r/1", 1, tombstones))).outage

@@ -4,7 +4,8 @@ A file goes to a draft with a name of its own, is checked there, and is then mov
 So no upload, cut off or late, ever touches a file that stands.
 
 XRootD's move replaces a file, but not a folder that has one. So there a draft lies in a folder,
-which is first moved to its path's lock. See journal/grid-delivery.md.
+which is first moved to its path's lock. See journal/grid-delivery.md. A redirector can have no
+lock, so there a node removes the other holders' checked drafts before it moves its own.
 """
 
 import contextlib
@@ -100,6 +101,8 @@ class GridFolder:
                 part = f"{lock}/{draft.upload_id}"
             else:
                 self._upload(write, part)
+                if self._split:
+                    part = self._oust_rivals(draft, write.holders)
             write.check_wanted()
             free = not self._is_taken(path, over_empty)
             added = free and self._server.move(part, path, over_empty)
@@ -112,6 +115,17 @@ class GridFolder:
         if added and not ((facts := self._server.facts(path, False)) and facts.size == write.size):
             raise Unavailable(f"{path} does not have the size with which it was written")
         return added
+
+    def _oust_rivals(self, draft: Draft, holders: list[str]) -> str:
+        """Give a checked draft the name that other holders know, and then remove theirs. So of two
+        moves to one path, the later has lost its draft or has seen the file. Return that name.
+        """
+        if not self._server.move(self._part(draft), own := self._checked(draft, draft.node), True):
+            raise Unavailable(f"an earlier draft is at {self._server.url_of(own)}")
+        for node in holders:
+            if node != draft.node:
+                self._server.remove(self._checked(draft, node))
+        return own
 
     def _take_lock(self, folder: str, lock: str) -> None:
         """Move a draft's folder to the lock. To break a lock is to remove the draft in it, so its
@@ -235,6 +249,12 @@ class GridFolder:
             self._server.remove(part)
         else:
             self._clear(part if folder else self._lock(draft), draft.upload_id)
+        if self._split:
+            self._server.remove(self._checked(draft, draft.node))
+
+    def _checked(self, draft: Draft, node: str) -> str:
+        """No upload ever goes to this path, so it has only whole files."""
+        return self._beside(draft.path, f"{draft.attempt}-{node}.part")
 
     def _lock(self, draft: Draft) -> str:
         return self._beside(draft.path, "lock")
