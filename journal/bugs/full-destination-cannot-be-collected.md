@@ -14,3 +14,6 @@ and is made again before any file or other manifest. On real processes, 20 outpu
 **Cost.** That room, and one `HEAD` for each order at a store.
 
 **Open** at a grid server, and at a store that is over its quota by more than the reserve. To remove files before their tombstones would cure both, but a restore that forgot the redo could then reinstate an output that is gone.
+
+A model tester showed on real processes that it is open too where only 0.4.0 has delivered, since only a delivery makes the reserve. That was not mended: every old destination would have to be written to at the upgrade, and one that is full by then would still have none.
+`test_tombstones_find_room_in_a_full_folder_of_an_earlier_release` and `test_tombstones_find_room_at_a_full_site` are expected to fail.

@@ -8,6 +8,23 @@ A model found it by reading the manual against the changelog. With one write hel
 
 **Test.** `tests/storage/export/test_grid.py`, `test_a_late_move_replaces_nothing`; `test_bucket_in_place.py`, `test_a_late_write_replaces_nothing`.
 
-**Cost.** The lock's calls for each file, which [were measured](../routes-and-locks.md#a-resident-client) for plain paths. **Open:** a redirector with no common name space has no lock, so a late move there can still bring the same bytes again.
+**Cost.** The lock's calls for each file, which [were measured](../routes-and-locks.md#a-resident-client) for plain paths.
 
-**Also weighed.** Whoever counts a file could first remove the other holder's draft, as at rclone. But a redirector's listing need not show it, and a draft with a fixed name could be cut by its own node's late upload between its check and its move. That would risk wrong bytes to spare a write of right ones.
+## At a redirector
+
+One with no common name space has no lock. Four ways were tried with a real `cmsd` and two data servers, over `davs://` and `roots://`. For 16 files, one holder's move was held back until the other had tried to deliver.
+
+| way | replaced | a further file from the late move | seconds for a file in a new folder |
+| --- | --- | --- | --- |
+| none | 6 | 10 | 15 to 17 |
+| the lock, on each data server | 0 | 8, and for 6 more the second holder could not break the lock | 27 to 33 |
+| both rename their checked drafts to one name | 0 | 8 | 21 to 23 |
+| **each renames its checked draft to a name that the other knows, and removes the other's** | 0 | 0 | 25 to 28 |
+
+The last was chosen. Only then does a node look that the path is free, so of two moves the later has lost its draft or has seen the file.
+A fixed name had been rejected, since a late upload could cut such a draft. But only a rename leads to this one.
+
+**Test.** `test_a_late_move_at_a_redirector_leaves_the_delivered_file_alone`. As an expected failure it wrote the rival's file straight to the disk, which no fix could pass. The rival is now a real delivery.
+
+**Cost.** A move and a removal for each file, and by default `cmsd` takes 5 s for each name that it lacks. If two holders oust each other, the output is tried again.
+Only the nodes that an order names are ousted: the holders, and those that lost a copy. One that has handed its copy over in a drain is not.

@@ -25,6 +25,7 @@ from carousel.protocol.commands import (
     DestinationChange,
     Redo,
 )
+from carousel.protocol.delivery import FindOutputs
 from tests.support.clusters import Shell, write_files
 from tests.support.deliveries import Delivering
 from tests.support.exports import standing, tree
@@ -249,7 +250,8 @@ class Looking(Delivering):
 
     def __init__(self, tasks: int) -> None:
         self.place, self.down, self.orders = Place(), False, []
-        self.holds = lambda order: getattr(order, "below", None) is None
+        self.holds = lambda order: not isinstance(order, FindOutputs)
+        self.place.shows = lambda *_: True  # the tests only record their deliveries
         Works.__init__(self, tasks)
 
 

@@ -10,7 +10,7 @@ from carousel.protocol import delivery as m
 from carousel.protocol import destination
 from carousel.protocol.worker import Tree
 from carousel.storage.export import folder
-from tests.support.expected_failures import need
+from tests.support.expected_failures import known, need
 from tests.support.exports import SMALL, arrived, deliver, find, packed, parcel
 from tests.support.exports import rig as rig
 
@@ -128,3 +128,33 @@ async def test_an_empty_folder_is_not_in_the_way_of_another_tasks_file(rig, tmp_
     need(arrived(await deliver(rig, tmp_path / "out", first)) == [1])
     second = await parcel(rig, 2, {"log": SMALL}, "{file}")
     assert arrived(await deliver(rig, tmp_path / "out", second)) == [2]
+
+
+async def test_no_file_goes_where_a_share_was_a_moment_ago(rig, tmp_path, monkeypatch):
+    def add(self, write, then=folder.Folder.add):
+        out.rename(tmp_path / "unmounted")
+        out.mkdir()
+        return then(self, write)
+
+    monkeypatch.setattr(folder.Folder, "add", add)
+    answer = await deliver(rig, out := tmp_path / "out", await parcel(rig, 1, {"a": SMALL}))
+    assert answer.outage and not list(out.iterdir())
+
+
+@known("journal/bugs/full-destination-cannot-be-collected.md")
+async def test_tombstones_find_room_in_a_full_folder_of_an_earlier_release(
+    rig, tmp_path, monkeypatch
+):
+    def write(*given, then=folder._write_and_read_back):
+        if old.exists():
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return then(*given)
+
+    ((out := tmp_path / "out") / m.MANIFESTS).mkdir(parents=True)
+    (old := out / "1-id").write_bytes(SMALL)
+    monkeypatch.setattr(folder, "_write_and_read_back", write)
+    entry = m.Entry(
+        "collected", "1-id", "reco", "task", 1, 1, 1, [m.ListedFile("a", "1-id", 1, "")]
+    )
+    answer = await rig.ask(lambda it: m.WriteManifest(it, str(out), "", "reco/1", 1, [entry]))
+    assert not answer.outage

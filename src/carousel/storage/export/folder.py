@@ -51,6 +51,7 @@ class Folder:
         self.root, self._own, self._marks = root, own, root / MARKS
         self._made = {""}  # the paths of folders that are known to be durable
         self._known_mounts = known_mounts
+        self._mark = ""  # for which it was last checked
         self.other_mounts: set[Path] = set()  # those that paths have led into, beside the root's
         if self._is_own(root):
             raise Unavailable(f"{root} is {_OWN}: name another destination")
@@ -93,6 +94,7 @@ class Folder:
         files.sync(self.root)
 
     def check(self, mark: str) -> None:
+        self._mark = mark
         if not (mark and self.root.is_dir()) and self._is_empty(Unavailable if mark else Bare):
             raise Bare(f"{self.root} is empty: is its share mounted?")
         if mark and not (self._marks / mark).is_dir():
@@ -229,6 +231,8 @@ class Folder:
                     closing.callback(
                         os.close, held := os.open(f"{OPEN}/{file.fileno()}", os.O_PATH)
                     )
+                    # The open draft pins its file system, and no link leads to another.
+                    self.check(self._mark)
                     if write.executable:
                         files.let_run(file.fileno())
                     sha256 = _write_and_read_back(file, write)
@@ -245,8 +249,10 @@ class Folder:
 
     def shows(self, path: str, size: int) -> bool:
         with _absence():
-            found = self._target(path).lstat()
-            return stat.S_ISREG(found.st_mode) and found.st_size == size
+            found = (self.root / path).lstat()
+            if stat.S_ISREG(found.st_mode) and found.st_size == size:
+                return True
+        self._target(path)  # which raises if the path leads to a share that is away
         return False
 
     def sha256(self, path: str) -> bytes | None:
