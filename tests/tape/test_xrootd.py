@@ -361,3 +361,16 @@ async def test_an_outage_behind_a_redirector_leaves_no_redirect_to_spare(
 async def test_a_word_within_a_name_does_not_make_it_a_link(site, port):
     found = await scanned(site, port, ["dark_current/a"], {"latest": "dark_current"})
     assert found == (["dark_current/a"], ["latest/a"], 0)
+
+
+async def test_a_client_whose_stat_takes_one_path_finds_links_too(site, port, monkeypatch):
+    (old := site / "old").mkdir()
+    (old / "xrdfs").write_text(
+        '#!/bin/sh\n[ "$2" = stat -a $# -gt 3 ] && echo Invalid arguments >&2 && exit 50\n'
+        f'exec {shutil.which("xrdfs")} "$@"\n'
+    )
+    (old / "xrdfs").chmod(0o755)
+    monkeypatch.setenv("PATH", str(old), prepend=os.pathsep)
+    monkeypatch.setattr(scan, "TRIES", 1)
+    found = await scanned(site, port, ["b", "raw/a"], {"latest": "b", "here": "."})
+    assert found == (["b", "raw/a"], ["here", "latest"], 0)

@@ -44,6 +44,7 @@ _OUT_OF_REDIRECTS = re.compile(
 )
 _NO_ERROR, _ERROR_ANSWER = "[SUCCESS]", "Error response"
 _MAX_REDIRECTS = 8
+_BAD_ARGUMENTS = "Invalid arguments"  # the `stat` of 5.5 takes only one path
 _SERVER = re.compile(r"x?roots?://[^/?\s]+/*")
 _ANSWERED = 54  # the status of `xrdfs` after an error from the server
 _OVERLOADED = re.compile(
@@ -158,7 +159,12 @@ class XrootdAdapter(Door):
         found = {}
         for first in range(0, len(paths), STATS_AT_ONCE):
             some = paths[first : first + STATS_AT_ONCE]
-            printed = await self._xrdfs("stat", *some, partly=True)
+            try:
+                printed = await self._xrdfs("stat", *some, partly=True)
+            except ReplyLost as failure:
+                if _BAD_ARGUMENTS not in str(failure):
+                    raise
+                printed = b"\n\n".join([await self._xrdfs("stat", it, partly=True) for it in some])
             for block in printed.decode(errors="replace").split("\n\n"):
                 said = dict(re.findall(r"(?m)^(\w+): +(.*)$", block))
                 if said.get("Path") in some:

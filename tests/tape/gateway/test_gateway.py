@@ -371,7 +371,10 @@ async def test_a_killed_gateway_takes_its_requests_over(tmp_path, dialect, monke
 
 
 @every_dialect
-async def test_what_a_wiped_gateway_leaves_pinned_is_bounded_and_does_not_last(tmp_path, dialect):
+async def test_what_a_wiped_gateway_leaves_pinned_is_bounded_and_does_not_last(
+    tmp_path, monkeypatch, dialect
+):
+    monkeypatch.setattr("carousel.tape.gateway.turns.CARTRIDGE_FRACTION", 1)  # T0 fills the limit
     limit = sum(SIZES) // SCALE
     site = connected(tmp_path, dialect, cache_bytes=2 * limit, staged_bytes=limit)
     async with site as rig:

@@ -1,11 +1,13 @@
 """What becomes of our pins when the site fails some calls, or their replies are lost."""
 
 import asyncio
+import math
 import shutil
 import sqlite3
 import time
-from contextlib import closing
+from contextlib import asynccontextmanager, closing
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec import structs
@@ -16,6 +18,7 @@ from carousel.net.ports import free_port
 from carousel.protocol.tape import TakeBack, TapeReport
 from carousel.site import init
 from carousel.tape import conditions
+from carousel.tape.gateway import turns
 from carousel.tape.gateway.adapter import Refused, ReplyLost
 from carousel.tape.gateway.record import Record
 from carousel.tape.rest import rehearsal
@@ -467,6 +470,7 @@ async def test_requests_that_cannot_be_cancelled_are_trouble_until_they_expire(
 
 
 async def test_so_are_they_if_overdue_ones_take_the_rest(tmp_path, monkeypatch):
+    monkeypatch.setattr(turns, "CARTRIDGE_FRACTION", 1)  # one cartridge stands for several
     Front(monkeypatch, lambda request: 409 * request.path.endswith("/cancel"))
     keys = {"sizes": [SMALL] * 2, "staged_bytes": 2 * SMALL // SCALE, "impatient": True}
     async with connected(tmp_path, "dcache", **keys) as rig, rig.tape():
@@ -476,3 +480,37 @@ async def test_so_are_they_if_overdue_ones_take_the_rest(tmp_path, monkeypatch):
         await until(lambda: recorded(rig) == ["held"] * 2)
         rig.recall(2, "T1")
         await until(lambda: {"overdue", "pinned"} <= set(obstacles(rig)))
+
+
+@asynccontextmanager
+async def stuck_for_good(tmp_path, monkeypatch, cartridges):
+    """Give a rig whose site neither serves nor cancels these, each as large as `staged_bytes`."""
+    Front(monkeypatch, lambda request: 409 * request.path.endswith("/cancel"))
+    keys = {"sizes": [SMALL] * 8, "staged_bytes": 8 * SMALL // SCALE, "impatient": True}
+    async with connected(tmp_path, "dcache", **keys) as rig, rig.tape():
+        for visit, cartridge in enumerate(cartridges, 1):
+            held = len(recorded(rig))
+            never_serve(rig.remote, [read.path for read in rig.reads(cartridge)])
+            rig.recall(visit, cartridge)
+            await until(lambda held=held: len(recorded(rig)) > held)
+        await until(lambda: "unreleased" in obstacles(rig))
+        with mock.patch.multiple(turns, PATIENCE_POLLS=math.inf, FIRST_PATIENCE_POLLS=math.inf):
+            yield rig
+
+
+async def test_one_cartridge_that_cannot_be_cancelled_leaves_room_for_others(tmp_path, monkeypatch):
+    def failed():
+        return {it.copy for report in rig.leader.of(TapeReport) for it in report.failed}
+
+    async with stuck_for_good(tmp_path, monkeypatch, ["T0"]) as rig:
+        assert len(recorded(rig)) == 7
+        again = {read.copy for read in rig.recall(8, "T0")}
+        await until(lambda: again <= failed())
+        assert len(recorded(rig)) == 7
+        await rig.check_bytes(rig.recall(9, "T1"))
+
+
+@known("journal/bugs/refused-cancel-stops-all-reads-unnamed.md")
+async def test_so_do_two(tmp_path, monkeypatch):
+    async with stuck_for_good(tmp_path, monkeypatch, ["T0", "T1"]) as rig:
+        assert len(recorded(rig)) < 8

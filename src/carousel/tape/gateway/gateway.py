@@ -78,6 +78,7 @@ class Gateway:
         self._inherited: dict[str, list[Hold]] = {}
         for hold in self._holds.inherited:
             self._inherited.setdefault(hold.path, []).append(hold)
+        self._uncancelled: dict[str, list[Hold]] = {}  # overdue ones, by cartridge
         self._jobs: dict[int, Job] = {}
         self._connected, self._greeted = asyncio.Event(), asyncio.Event()
         self._busy = 0  # stage calls and copies under way, which a stop waits for
@@ -275,6 +276,7 @@ class Gateway:
             return []
         most_files = min(self._request_files, visit.request_files)
         least_bytes, share_bytes, most_bytes = self._turns.room(visit, self._holds.free_bytes)
+        most_bytes = min(most_bytes, self._keep_room_for_others(visit))
         batch: dict[str, Job] = {}
         size_bytes = 0
         for job in itertools.islice(visit.waiting, most_files):
@@ -292,6 +294,20 @@ class Gateway:
         if len(batch) < enough and not completes:
             return []
         return [visit.waiting.popleft() for _ in batch]
+
+    def _keep_room_for_others(self, visit: Visit) -> float:
+        """Return the bytes that its cartridge may still request. If requests that cannot be
+        cancelled leave none, its reads go back to the leader, so that they keep no drive.
+        """
+        room_bytes, next_bytes = self._turns.cartridge_room(visit), visit.waiting[0].read.size
+        stuck = [hold for hold in self._uncancelled.pop(visit.cartridge, ()) if hold.counted]
+        if not stuck:
+            return room_bytes if visit.requested else max(room_bytes, next_bytes)
+        self._uncancelled[visit.cartridge] = stuck
+        room_bytes -= sum(hold.size for hold in stuck)
+        while visit.waiting and not visit.requested and room_bytes < next_bytes:
+            self._give_back(visit.waiting.popleft())
+        return room_bytes
 
     def _adopt(self, visit: Visit) -> None:
         """A file requested before a restart keeps its place in the site's queue, unless it has
@@ -386,6 +402,8 @@ class Gateway:
                 for hold in holds:
                     self._give_back(visit.requested.pop(hold))
                 self._holds.abandon(holds)
+                if visit in self._turns.overdue:
+                    self._uncancelled.setdefault(visit.cartridge, []).extend(holds)
 
     def _give_back(self, job: Job) -> None:
         if job.unwanted:

@@ -28,6 +28,7 @@ EARLY_FRACTION = 0.9  # of the estimated time to a file, after which polling for
 QUEUED_POLLS = 4  # between two polls for a visit that waits its turn at the site
 STREAMING_FRACTION = 1 / 2  # of `staged_bytes`, while we queue ahead: for the visits being served
 TRANCHE_FRACTION = 7 / 8  # likewise for visits to tranches
+CARTRIDGE_FRACTION = 7 / 8  # of `staged_bytes`: the site may never serve or cancel what one asks
 SLOWED_FILES_PER_POLL = 25  # requested by all visits together, while they are slowed
 LEAST_SLOWED_POLLS = 1 / 4  # between two such requests
 # These count from twice what a mount and the next file should take.
@@ -192,6 +193,14 @@ class Turns:
             most_bytes -= sum(max(share_bytes - other.requested_bytes, 0) for other in hungry)
             share_bytes, least_bytes = 0, self._ahead.bytes
         return least_bytes - requested_bytes, share_bytes - requested_bytes, most_bytes
+
+    def cartridge_room(self, visit: Visit) -> float:
+        """More bytes that its cartridge may have open, so that it cannot stop all the others."""
+        most_bytes, rule = CARTRIDGE_FRACTION * self._staged_bytes, self._ahead
+        if rule and self._staged_bytes / 2 < rule.bytes <= self._staged_bytes:
+            return math.inf  # a mount may take it all
+        overdue = [other for other in self.overdue if other.cartridge == visit.cartridge]
+        return most_bytes - sum(it.requested_bytes for it in (visit, *overdue))
 
     def poll_due_s(self, visit: Visit) -> float:
         """No poll is spent while the next file cannot be there yet."""
