@@ -104,3 +104,36 @@ was away, and gave up. The service's next hello left them alone, since their nod
 Seed 50008398 broke "recalled twice", and the judge was right. A node died with a whole copy that it had yet to report, the read gave way to
 an old copy that another node brought back, and when that one was lost the file was read again, 6 s into the absence. Only a copy known to be
 whole could count again; now a read that gave way does too, until its node is back or down, even if that wait turns out to be for nothing.
+
+## Fresh seeds, before and after the last fixes
+
+A model ran 3,258 seeds on 93b6c703, counting up from 61, 62 and 63 million plus each kind's offset, and 1,337 on 104f7612, each kind from one of 64, 65 and 66 million.
+
+| kind | offset | 93b6c703 | 104f7612 |
+| --- | --- | --- | --- |
+| plain | 0 | 124 | 70 |
+| `--steps` | 10,000 | 45 | 28 |
+| `--changing` | 20,000 | 71 | 41 |
+| `--with-raw` | 30,000 | 47 | 14 |
+| `--crowded-redos` | 40,000 | 79 | 26 |
+| `--slow-plans` | 50,000 | 75 | 13 |
+| `--limits` | 60,000 | 192 | 79 |
+| `--skewed` | 70,000 | 132 | 44 |
+| `--yielding` | 80,000 | 133 | 36 |
+| `--requests` | 90,000 | 143 | 94 |
+| `sick.py` | 100,000 | 57 | 24 |
+| `whole_groups.py` | 110,000 | 68 | 20 |
+| `gateways.py` | 120,000 | 1,883 | 730 |
+| `with_groups` | 130,000 | 128 | 75 |
+| steps that deliver | 140,000 | 43 | 19 |
+| `replacing_folders` | 150,000 | 38 | 24 |
+
+One failed, and on both commits: 65130001, with "stood aside without leave". That was the judge's mistake. A campaign had been assigned to an owner whose group may yield, and its redo then yielded.
+The manual says that a redo goes with its campaign, but the judge kept it in the group of its file. So it would also have passed a redo that yielded by a former group's leave.
+It now goes by the campaign's owner, and the seed is in `test_groups.py`. So few seeds would miss most bugs as rare as those above.
+
+The gate's model has no seeds. `python -m bench.consensus model` found no violation on 93b6c703 in these cases:
+
+| coordinators, witnesses, generations | 3, 4, 1 | 3, 3, 1 with two entries | 3, 1, 2 | 3, 2, 2 | 3, 3, 2 | 1, 3, 3 | 5, 3, 1 | 3, 6, 1 with a rack of two |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| states | 759 | 1,484 | 3,304 | 9,037 | 72,195 | 203,256 | 592 | 35,682 |

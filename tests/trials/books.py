@@ -74,8 +74,10 @@ class Books:
 
     def patience_s(self, campaign: int) -> float | None:
         """Return for how long the decisions in force let a campaign hold others up."""
-        spec = self.accounts[campaign].declared.spec
-        group = self.groups.get(self.owners.get(campaign)) or spec.group
+        spec = (declared := self.accounts[campaign].declared).spec
+        names = [account.declared.spec.name for account in self.accounts]
+        owner = self.owners.get(names.index(declared.root or spec.name))  # a redo has its root's
+        group = self.groups.get(owner) or spec.group
         decisions = self.leave_s.get(group), self.leave_s.get("")
         return 0 if spec.may_step_aside else next((s for s in decisions if s is not None), None)
 

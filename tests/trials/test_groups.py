@@ -55,3 +55,7 @@ def with_groups(trial):
 @pytest.mark.parametrize("seed", [1, 2, 4, 6, 9, 11])
 def test_groups_break_no_promise_and_all_finish(kind, seed):
     with_groups(kind(seed, requests=bool(seed % 2))).run()
+
+
+def test_a_redo_yields_by_the_leave_of_its_campaigns_new_owner():
+    assert with_groups(Trial(65130001, requests=True)).run()["yields"]
