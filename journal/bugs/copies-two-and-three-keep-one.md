@@ -14,3 +14,6 @@ Found by a model tester, on real processes.
 Storing copy 3 as the first would avoid that, but it would then be the one that is read.
 After copies 2 and 3, the entry is the very one that copies 1 and 2 at those places give, and for that a new copy 1 is a repack. So only a stored number could serve both,
 which means a new column in every inventory. The test's case for that order is kept, and is expected to fail.
+
+**Tried, and not kept.** Copy 3 was stored in the first place, and copy 2 in the second. The late copy 1 then came right, but 5 of the 71 cases failed, since copy 3 became the one that is read.
+By its rule, a listing of copies 2 and 3 could also no longer move a repacked copy 3, which looks like a copy 1. A stale place is worse than two true ones.
