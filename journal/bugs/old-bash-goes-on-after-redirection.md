@@ -14,4 +14,10 @@ Refusing that Bash outright would leave no `script` running on RHEL 8.
 
 **Left.** Sourced files are not searched. The worker cannot know them beforehand, and to refuse every script that sources one would stop the manual's own example.
 
+**Tried for sourced files.** Neither way was kept.
+
+- The tracer could watch for the shell's failed `open`. But under 4.4.18, `LOOP < absent` makes the same 11 further calls, and prints the same line, as the sound `LOOP < absent || true` and `if { :; } < absent`.
+- The script's search could be run on each file as it is sourced. It passes the set-up files of conda, Lmod, ROOT and a virtual environment, and refuses `bash_completion`, which a site's profile commonly sources.
+  Such a script would then never run on RHEL 8, for a file that its owner cannot edit.
+
 **Test.** `tests/worker/test_bash_rules.py`, with an expected failure for what is left. They need `OLD_BASH`.

@@ -17,3 +17,13 @@ While it stands, the traps turn `-e` on again, in that shell and at that depth o
 **Left.** After the script's own `set` or `eval`, and until its next plain `source`, a `set +e` holds that comes from a sourced function, from `\. FILE` or from a `source` inside the `eval`. A function's also holds at another depth, or if a `set +e` stands in quotes.
 To the traps, the faulty `eval "$(echo source FILE)"` and the sound `eval "$(echo set +e\; source FILE)"` are the same. A `DEBUG` trap would see the text, but must run before every command.
 A function named `eval` or `set` would break `eval set -- "$options"`. With `set -T`, a library's own `RETURN` trap would run too early. `tests/worker/test_bash_rules.py` has an expected failure.
+
+**Tried for what is left.** A `DEBUG` trap that turns `-e` on again unless the script's own text ran the `set +e`, on six faulty scripts and ten sound ones:
+
+| | catches | fails sound ones | 50,000 empty commands |
+| --- | --- | --- | --- |
+| as it is | 0 | 1, which sources a `set +e` on purpose | 0.16 s |
+| the trap | 4, none in a function or subshell | 4, such as the script's own `f() { set +e; }`. It also writes into a `BASH_XTRACEFD` | 5.6 s |
+| with `set -T` | 6 | 4, such as a library whose `RETURN` trap then removes its file too early | 6.8 s |
+
+**Why no fix is possible.** `source lib; lenient; COMMAND; strict` is sound if `lenient` is there to lift `-e`, and faulty if it does so by accident. The text is the same, and 0.4.0 commits it.

@@ -10,6 +10,4 @@ Found by a model tester, on real processes.
 
 **Test.** `tests/client/test_waiting.py`: `a_busy_host_is_not_awaited_once_its_slots_have_gone_to_an_urgent_production`.
 
-**Cost, and what else was considered.** Where the only sound host is kept busy by more urgent work, bad hosts can get a map cancelled, as in 0.4.0.
-
-`it_outlasts_bad_hosts_while_the_only_good_one_is_busy` is expected to fail for that. With equal priorities its scene completes.
+**Cost, and what else was considered.** Where the only sound host is kept busy by more urgent work, bad hosts could get a map cancelled, as in 0.4.0, until [the probe got precedence](urgent-work-lets-bad-hosts-cancel-a-map.md).

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -11,6 +12,14 @@ from tests.support.expected_failures import known
 
 OCTAL = "printf 'echo $((08))\\necho\\n' > s; "
 LOOP = "while read -r run; do :; done < absent"
+# As ROOT's prompt does.
+CATCHES_CRASH = """
+#include <setjmp.h>
+#include <signal.h>
+sigjmp_buf prompt;
+void back(int number) { siglongjmp(prompt, 1); }
+int main(void) { signal(SIGSEGV, back); if (!sigsetjmp(prompt, 1)) *(volatile int *)8 = 1; }
+"""
 needs_old_bash = pytest.mark.skipif("OLD_BASH" not in os.environ, reason="set OLD_BASH to a 4.4")
 
 
@@ -46,6 +55,19 @@ def old_env(tmp_path):
 )
 async def test_a_script_stops_at_any_failure(bench, lines):
     assert not await commits(bench, lines)
+
+
+@pytest.mark.skipif(not shutil.which("tcsh"), reason="tcsh is not installed")
+@known("tcsh hands that status to its script")
+async def test_a_failed_stage_of_tcsh_fails_the_attempt(bench):
+    assert not await commits(bench, "tcsh -fc 'cat absent | sort; echo done'")
+
+
+@known("Java handles such faults as a matter of course")
+async def test_a_program_that_catches_its_own_crash_fails_the_attempt(bench, tmp_path):
+    build = "gcc", "-x", "c", "-", "-o", tmp_path / "prompt"
+    subprocess.run(build, input=CATCHES_CRASH, text=True, check=True)
+    assert not await commits(bench, f"{tmp_path}/prompt")
 
 
 @needs_old_bash

@@ -128,6 +128,7 @@ BROKEN = [
     "perl -e 'open STDOUT, q(|head); open F, q(>a); print F 1; close F; print qq(1\\n) while 1'"
     " & wait",
     "yes 3<> $CAROUSEL_OUTPUT/o | head -n 1",
+    'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "$FILLS_LATER" | head -n 1',
     'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "$SELECTS" | head -n 1',
     '"$PYTHON" -c "from signal import *; signal(13, SIG_DFL); $LOCKS" $CAROUSEL_OUTPUT/o | :',
     'exec 3> $IN.2; "$PYTHON" -c "$WRITES_TO_3" | head -n 1',
@@ -317,6 +318,12 @@ file.write("buffered")
 while True:
     print(1)
 """
+FILLS_LATER = """
+import sqlite3
+base = sqlite3.connect("new.db")
+print(*range(500_000), sep="\\n")
+base.execute("create table t (x)")
+"""
 SELECTS = """
 import sqlite3
 (base := sqlite3.connect("db")).executescript("pragma journal_mode = wal; create table t (x)")
@@ -335,6 +342,7 @@ def env(tmp_path):
         "PYTHON": sys.executable,
         "CHECKS_FOR_ITSELF": CHECKS_FOR_ITSELF,
         "SELECTS": SELECTS,
+        "FILLS_LATER": FILLS_LATER,
         "LOCKS": LOCKS,
         "COPIES_3": "import os\nwhile open(os.dup(3), 'w').write('.'): print(1)",
         "WRITES_TO_3": "import os\nwhile os.write(3, bytes(1)): print(1)",

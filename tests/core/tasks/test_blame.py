@@ -196,6 +196,33 @@ def test_a_temporary_code_on_bad_hosts_soon_brings_a_task_to_the_sound_one(monke
     assert max(starts(site).values()) <= 5
 
 
+def test_a_task_that_bad_hosts_set_back_waits_a_while_for_the_busy_sound_one(monkeypatch):
+    monkeypatch.setattr(workers, "Ended", partial(workers.Ended, exit_code=75))
+    site = Site(tidy(20), pools={"grid": (5, 4)})
+    spoil_four(site)
+    site.submit("all", each([0] * 100), seconds=10, temporary_exit_codes=[75], retries=0)
+    site.until(lambda: site.runs)
+    site.until(lambda: site.status("all").committed == 100, 3 * 100 * 10 / 4)
+
+
+def test_it_does_not_wait_for_ever_for_the_only_host_with_a_success(monkeypatch):
+    monkeypatch.setattr(workers, "Ended", partial(workers.Ended, exit_code=75))
+    site = Site(tidy(20), pools={"grid": (1, 1), "spare": (1, 1)})
+    site.set_pool("spare", up=False)
+    site.submit("late", each([0, 0]), seconds=1, fails={0: 7}, temporary_exit_codes=[75])
+    site.until(lambda: site.status("late").committed, 300)
+    site.submit("long", each([0]), seconds=10**6)
+    site.until(lambda: site.status("long").running, 300)
+    site.set_pool("spare", up=True)
+    site.until(lambda: site.status("late").committed == 2, 1_000)
+
+
+def test_a_task_does_not_wait_behind_a_long_one_while_another_pool_is_idle():
+    site = Site(tidy(20), pools={"grid": (1, 1), "spare": (1, 1)})
+    site.submit("both", each([0, 1]), seconds=[10**6, 1])
+    site.until(lambda: site.status("both").committed, 300)
+
+
 def test_the_free_setbacks_of_a_task_do_not_make_it_wait_for_a_busy_host(monkeypatch):
     ended = workers.Ended
     monkeypatch.setattr(workers, "Ended", lambda *fields: ended(*fields, exit_code=75))
@@ -204,3 +231,16 @@ def test_the_free_setbacks_of_a_task_do_not_make_it_wait_for_a_busy_host(monkeyp
     site.until(lambda: site.runs)
     site.submit("late", each([0]), seconds=1, fails={0: 2}, temporary_exit_codes=[75])
     site.until(lambda: "late" in site.ends, 8)
+
+
+@pytest.mark.parametrize("seconds", [5, 50])
+def test_a_host_that_urgent_work_keeps_busy_still_gets_its_one_probe(seconds):
+    site = Site(tidy(40), shares=(200, 200, 200), pools={"grid": (1, 2), "spare": (2, 2)})
+    for worker in site.nodes.workers[1:]:
+        fail_at_once(worker, campaign=1)
+    site.submit("urgent", each(list(range(20, 40)) * 100), seconds, pools=["grid"], priority=100)
+    site.wait(400)
+    site.submit("map", each(range(20)), 1)
+    site.until(lambda: site.status("map").why.limit == "breaker")
+    site.until(lambda: not site.status("map").why.probing, within_s=300)
+    assert site.status("map").committed and site.status("urgent").ready

@@ -226,6 +226,8 @@ class Blame:
                 if not breaker.spared:
                     self._queues.upset()
             breaker.invites = queue.failing and self._lacks_a_second_opinion(queue)
+            if breaker.invites:
+                breaker.invited_from = min(breaker.invited_from, self._context.next_id)
             if breaker.tripped and now >= breaker.probe_at:
                 breaker.probes, breaker.probe_at = 1, now + breaker.pause_s
                 most_s = max(

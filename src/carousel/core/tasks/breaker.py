@@ -1,5 +1,6 @@
 """Tells "everything fails" from "some tasks fail", for a campaign or for a host."""
 
+import math
 from dataclasses import dataclass
 
 from carousel.core.catalog.suspicion import Spell
@@ -24,10 +25,10 @@ class Breaker:
     """Attempt ids rise with time. A success speaks only for the attempts assigned before it."""
 
     __slots__ = (
-        "accused", "doubted", "failed", "failed_on", "failure_s", "invites", "lapses", "losses",
-        "pardons", "pause_s", "probe_at", "probes", "proven", "quick_probes", "scout_has_room",
-        "seeks_tasks", "spared", "spell", "streak", "tried_on", "tripped", "tripped_at",
-        "trust_from", "won", "won_on",
+        "accused", "doubted", "failed", "failed_on", "failure_s", "invited_from", "invites",
+        "lapses", "losses", "pardons", "pause_s", "probe_at", "probes", "proven", "quick_probes",
+        "scout_has_room", "seeks_tasks", "spared", "spell", "streak", "tried_on", "tripped",
+        "tripped_at", "trust_from", "won", "won_on",
     )  # fmt: skip
 
     def __init__(self) -> None:
@@ -50,6 +51,7 @@ class Breaker:
         # These ran its tasks as it tripped, or came later, and have not failed. They get work.
         self.spared: set[str] = set()
         self.invites = False  # a host that has not tried it may start one more probe
+        self.invited_from = math.inf  # the first attempt since then, until that probe starts
         self.lapses = 0  # spared hosts on which a new attempt has failed
         # These failed while it was tripped, or were barred while others succeeded. Until they
         # succeed, what fails there says nothing about the release.
@@ -104,6 +106,12 @@ class Breaker:
         if self.lapses >= MAX_LAPSES:
             self.spared.clear()
 
+    def note_probes(self, host: str, count: int) -> None:
+        """Call this as a host is given probes."""
+        self.probes = max(self.probes - count, 0)
+        if self.invited(host):
+            self.invites, self.invited_from = False, math.inf
+
     def note_failed_probe(self, seconds: float) -> None:
         self.failure_s = max(self.failure_s or 0, seconds)
         if self.quick_probes:
@@ -135,5 +143,5 @@ class Breaker:
         self.tripped, self.trust_from = tripped, next_attempt
         self.streak, self.probes, self.spell = [], 0, Spell(next_attempt)
         self.pardons, self.failure_s, self.invites = {}, None, False
-        self.tried_on = set()
+        self.tried_on, self.invited_from = set(), math.inf
         self.failed_on, self.spared, self.lapses, self.losses = set(), set(), 0, {}

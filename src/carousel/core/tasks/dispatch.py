@@ -99,7 +99,8 @@ class Dispatcher:
             return
         blocked = self.outputs_blocked
         self._allowance = MAX_ASSIGNED_PER_STEP
-        for pool in self._workforce.pools.values():
+        # A task must not go to wait on a busy worker of one pool while another has a free slot.
+        for pool in sorted(self._workforce.pools.values(), key=lambda pool: not pool.idle):
             if not (pool.idle or pool.spare or pool.passed):
                 continue
             if len(waiting) > SHORTLIST:
@@ -269,7 +270,7 @@ class Dispatcher:
         for queue in [queue for queue in self._queues.running.values() if queue.appeals]:
             self._place_appeals(queue)
         for queue in self._queues.waiting.values():
-            queue.retry_anywhere()
+            queue.retry_anywhere(self._context.now, queue.breaker.proven)
         for pool in self._workforce.pools.values():
             self._workforce.recall_passed(pool)
             self._make_way(pool)
@@ -385,8 +386,7 @@ class Dispatcher:
                 if queue.allowance is not None:
                     queue.allowance -= len(given)
                 if probing:
-                    breaker.probes = max(breaker.probes - len(given), 0)
-                    breaker.invites &= not breaker.invited(worker.host.name)
+                    breaker.note_probes(worker.host.name, len(given))
                 if worker.payloads.get(queue.id) != given[0].revision:
                     worker.payloads[queue.id] = given[0].revision
                     self._context.send_eager(peer, _payload(queue))

@@ -355,7 +355,7 @@ class Workforce:
 
     def has_untried_host(self, queue: TaskQueue) -> bool:
         """Say whether a failing campaign has tried only a few hosts, and not one that does well.
-        A host that has since been given other work, and has finished it, has had its chance.
+        A host that was given other work though it was invited, and finished it, has had its chance.
         """
         now, tried_on = self._context.now, queue.breaker.tried_on
         return len(tried_on) < MOST_HOSTS_TRIED and any(
@@ -363,7 +363,7 @@ class Workforce:
             for name in queue.pools & self.pools.keys()
             for worker in self.pools[name].workers.values()
             if worker.host.name not in tried_on
-            if worker.host.breaker.won < queue.breaker.trust_from
+            if worker.host.breaker.won < queue.breaker.invited_from
         )
 
     def recall_passed(self, pool: Pool) -> None:
