@@ -1,6 +1,6 @@
 # A failure in `echo "$(...)"` does not end a script
 
-**Open.** **Found** by a model tester. `echo "$(zcat cut.gz)"` commits what it got.
+**Open.** **Found** by a model tester. `echo "$(zcat cut.gz)"` commits what it got. So do `sort <<< "$(...)"`, `for x in $(...)` and `x="$(...) $(echo y)"`.
 
 **Cause.** Bash drops the status of a substitution in a command's word.
 

@@ -2,13 +2,20 @@
 
 import dataclasses
 import enum
+import functools
 import io
+import pickle
 import struct
+import sys
+import threading
 from typing import Generic, NamedTuple, TypeVar
 
 import pytest
 
 from carousel.client import mapped_task
+from tests.support.expected_failures import known
+
+CUT, lock = 100, threading.Lock()
 
 
 @pytest.fixture
@@ -82,3 +89,33 @@ def test_members_keep_their_numbers_and_aliases_and_need_not_be_sent_whole(mappe
         return 1.0 * muon, muon.value, muon.__doc__, Particle(13), Cut["BOTH"], Cut.A | Cut.B
 
     assert mapped(look) == look()
+
+
+def test_a_global_that_only_a_query_names_is_sent_unless_a_local_hides_it(mapped):
+    class Frame:
+        def query(self, text):
+            return eval(text[1:], sys._getframe(1).f_globals, sys._getframe(1).f_locals)
+
+    def select(lock=1):
+        return [Frame().query("@CUT") for _ in "a"], Frame().query("@lock")
+
+    assert mapped(select) == ([100], 1)
+
+
+def test_a_class_may_have_a_cached_property(mapped):
+    class Run:
+        @functools.cached_property
+        def hits(self):
+            return []
+
+    assert mapped(lambda: (run := Run()).hits is run.hits)
+
+
+@known("cloudpickle cannot send its cache")
+def test_a_function_may_dispatch_on_a_type(mapped):
+    kind = functools.singledispatch(lambda _: "other")
+    kind.register(int, lambda _: "int")
+    try:
+        assert mapped(lambda: kind(1)) == "int"
+    except (TypeError, pickle.PicklingError) as error:
+        raise AssertionError from error

@@ -6,7 +6,6 @@ import pytest
 
 from carousel.client import waiting
 from carousel.protocol.worker import Ended, Report
-from tests.support.expected_failures import known
 from tests.support.failing_pilots import fail_at_once
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
 
@@ -106,7 +105,6 @@ def test_a_busy_host_is_not_awaited_once_its_slots_have_gone_to_an_urgent_produc
     site.until(lambda: not site.status("reco").why.promising, within_s=300)
 
 
-@known("journal/bugs/wait-hangs-beside-an-urgent-production.md")
 async def test_it_outlasts_bad_hosts_while_the_only_good_one_is_busy(wait):
     site = Site(tidy(400), shares=(200, 200, 200), pools={"grid": (1, 2), "spare": (2, 2)})
     site.submit("production", each(range(20, 70)), 50, pools=["grid"], priority=100)

@@ -49,6 +49,9 @@ def old_env(tmp_path):
         "echo 'f() { set +'e'; }' > s; source ./s; eval :; f; zcat {input}",
         'python3 -c \'import os, subprocess as s; p = s.Popen(["false"]);'
         " os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)'",
+        "main() { zcat {input}; echo; }; main || exit 1",
+        "echo 'trap : E'RR'; f() { set +'e'; }' > s; source ./s; f; zcat {input}",
+        "echo 'f() { set +'e'; }; g() { false; :; }' > s; source ./s; f; g",
         OCTAL + "source ./s",
         OCTAL + 'eval "$(cat s)"',
     ],
@@ -142,6 +145,8 @@ async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
         "md5sum {input} > sum; echo > {input}; md5sum -c sum > {output}/report && : > {output}/ok",
         'echo "$(cat {input} optional)" > {output}/all',
         "printf 'echo rate $((9 / 0)) >&2\\necho' > s; source ./s",
+        "main() { rm absent; echo; }; main || exit 1",
+        "echo 'f() { set +'e'; }; g() { which absent; set -e; }' > s; source ./s; f; g",
         "{ seq 500000; : ; } | head -n 1",
         "(trap 'rm t' EXIT; echo > t; seq 500000; cat t) | head -n 1",
     ],

@@ -7,17 +7,18 @@ import contextlib
 import functools
 import io
 import pickle
+import re
 import sys
 from abc import ABCMeta
 from enum import Enum
 from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
-from types import FunctionType
+from types import CodeType, FunctionType
 from typing import Any
 
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID as KNOWN_CLASSES
-from cloudpickle.cloudpickle import _make_skeleton_class, _make_skeleton_enum
+from cloudpickle.cloudpickle import _make_function, _make_skeleton_class, _make_skeleton_enum
 
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
@@ -42,6 +43,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             parts = value.__wrapped__, value.cache_parameters()
             own = {name: it for name, it in vars(value).items() if name != "cache_parameters"}
             return (lambda function, keys: functools.lru_cache(**keys)(function)), parts, own
+        if type(value) is functools.cached_property:  # before Python 3.12 it has a lock
+            return functools.cached_property, (value.func,), {"attrname": value.attrname}
         reduced = super().reducer_override(value)
         maker = reduced[0] if isinstance(reduced, tuple) else None
         if maker is _make_skeleton_enum:
@@ -51,7 +54,18 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             reduced[2][1].update({it.name: _attributes(it) for it in value})
         elif maker is _make_skeleton_class and _takes_slots(value):
             reduced[1][3]["__slots__"] = value.__slots__
+        elif maker is _make_function:
+            for name in sorted(_queried(value.__code__) & value.__globals__.keys()):
+                reduced[2][1]["__globals__"][name] = value.__globals__[name]
         return reduced
+
+
+def _queried(code: CodeType) -> set[str]:
+    """Give the globals that only a text names, as in pandas's `query("a > @CUT")`."""
+    texts = code.co_consts if {"query", "eval"}.intersection(code.co_names) else ()
+    names = {name for it in texts if isinstance(it, str) for name in re.findall(r"\B@(\w+)", it)}
+    names -= {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
+    return names.union(*[_queried(it) for it in code.co_consts if isinstance(it, CodeType)])
 
 
 def _takes_slots(kind: type) -> bool:

@@ -60,6 +60,8 @@ _LIFTS_STRICTNESS = re.compile(
 _EVALUATES = re.compile(r"\beval\s")
 _BYPASSES_ALIAS = re.compile(r"""(?:[\\'"]|\b(?:builtin|command)\s+)eval\s""")
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*+"|(?<!\S)#[^\n]*""", re.DOTALL)
+# Only those that cannot be the end of a quoted text, with code after it.
+_COMMENT = re.compile(r"""^[ \t]*#[^;&|\n]*$|(?<!\S)#[^'"`}\n]{0,400}$""", re.MULTILINE)
 # The rest are for lines without what is quoted.
 _TRAPS_STEPS = re.compile(r"\btrap\s[^;\n]{0,200}\s(?:RETURN|DEBUG)\b")
 _PLAIN_SET = re.compile(_AT_COMMAND + r"(set\s[^;&|\n]*)")
@@ -155,7 +157,7 @@ def _redirects_compound(bare: str) -> bool:
 
 def _guards(lines: str) -> tuple[str, str, str]:
     """Give what undoes a sourced `set +e` at a failure and after the file, and their aliases."""
-    bare, lifts = _QUOTED.sub("_", lines), len(_LIFTS_STRICTNESS.findall(lines))
+    bare, lifts = _QUOTED.sub("_", lines), len(_LIFTS_STRICTNESS.findall(_COMMENT.sub("", lines)))
     may_alias = not (_TRAPS_STEPS.search(bare) or _DEFINES_ALIASED.search(lines))
     on_error, on_return, aliases = _BE_STRICT, _BE_STRICT * bool(_SOURCES.search(lines)), ""
     if lifts or _EVALUATES.search(lines):
