@@ -30,6 +30,32 @@ def test_work_waits_for_a_thread_that_is_there(monkeypatch):
     assert waiting.result() == 3
 
 
+def test_threads_are_started_again_once_a_shortage_is_over(monkeypatch):
+    go, meeting = threading.Event(), threading.Barrier(4, timeout=PATIENCE_S)
+    with Threads(9) as threads:
+        threads.submit(go.wait, PATIENCE_S)
+        with monkeypatch.context() as spell:
+            reach_the_limit(spell)
+            waiting = [threads.submit(abs, -number) for number in range(9)]
+        go.set()
+        assert [work.result() for work in waiting] == list(range(9))
+        meeting_works = [threads.submit(meeting.wait) for _ in range(4)]
+    assert sorted(work.result() for work in meeting_works) == [0, 1, 2, 3]
+
+
+def test_an_idle_thread_is_used_before_another_is_started():
+    with Threads(9) as threads:
+        used = set()
+        for _ in range(50):
+            go, ended = threading.Event(), threading.Event()
+            work = threads.submit(lambda go=go: go.wait(PATIENCE_S) and threading.get_ident())
+            work.add_done_callback(lambda _, ended=ended: ended.set())
+            go.set()
+            assert ended.wait(PATIENCE_S)
+            used.add(work.result())
+    assert len(used) == 1
+
+
 def test_work_that_was_refused_is_never_done(monkeypatch):
     done = []
     with Threads(9) as threads:

@@ -6,10 +6,23 @@ has closed what it works on. journal/bugs/limit-of-threads.md has what that did.
 
 import functools
 import logging
-from concurrent.futures import ThreadPoolExecutor
-from typing import Self
+import threading
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import ParamSpec, Self, TypeVar
 
 log = logging.getLogger(__name__)
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class _NeverIdle(threading.Semaphore):
+    """Replaces the standard pool's count of idle threads, which each shortage leaves too high."""
+
+    def release(self, n: int = 1) -> None:
+        """Count nothing."""
 
 
 class Threads(ThreadPoolExecutor):
@@ -17,19 +30,32 @@ class Threads(ThreadPoolExecutor):
     raises RuntimeError, and the work is never done.
     """
 
+    def __init__(self, max_workers: int | None = None, thread_name_prefix: str = "") -> None:
+        super().__init__(max_workers, thread_name_prefix)
+        self._idle_semaphore = _NeverIdle(0)
+        self._unfinished: deque[None] = deque()  # one for each work: any thread may change it
+
+    def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+        work, unfinished = super().submit(fn, *args, **kwargs), self._unfinished
+        work.add_done_callback(lambda _: unfinished.pop())  # which must not keep the pool alive
+        return work
+
     def started(self) -> Self:
         """Start its first thread now, so that it never has to refuse work."""
         self.submit(lambda: None)
         return self
 
     def _adjust_thread_count(self) -> None:
+        lacking = min(len(self._unfinished) + 1, self._max_workers) - len(self._threads)
         try:
-            super()._adjust_thread_count()
+            for _ in range(lacking):
+                super()._adjust_thread_count()
         except RuntimeError:
             _warn_once()
             if not self._threads:
                 self._work_queue.get_nowait()
                 raise
+        self._unfinished.append(None)
 
 
 def is_shortage(error: Exception) -> bool:
