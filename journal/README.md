@@ -212,3 +212,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [the-lobby](the-lobby.md) | Sent files wait in a lobby until a campaign names them |
 | [waits-for-storage-nodes](waits-for-storage-nodes.md) | Which waits for storage nodes the promises force |
 | [whom-a-campaign-waits-for](whom-a-campaign-waits-for.md) | Whom a campaign waits for |
+| [seen-before-removal](seen-before-removal.md) | Nothing is removed for a delivery until its files are seen |

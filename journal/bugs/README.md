@@ -605,6 +605,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [cancel-during-intake-spoils-the-books](cancel-during-intake-spoils-the-books.md) | A cancel during an open campaign's intake spoilt its books |
 | [cancel-stalls-small-files](cancel-stalls-small-files.md) | After a large cancel, small files waited behind all its unlinks |
 | [cancelled-step-lifts-group-outputs](cancelled-step-lifts-group-outputs.md) | A cancelled step lifted a group's `--outputs` |
+| [cancelled-sums-pile-up](cancelled-sums-pile-up.md) | Each cancelled sum took a group further past its `--outputs` |
+| [checked-function-commits-cut](checked-function-commits-cut.md) | `main \|\| exit 1` goes on after a failure inside `main` |
 | [collect-before-the-cure-takes-last-version](collect-before-the-cure-takes-last-version.md) | A `collect` that was the first to meet a dead folder removed last versions |
 | [collect-ends-at-copied-folder](collect-ends-at-copied-folder.md) | `collect` exited with 0 and removed nothing, at a folder that had been copied |
 | [collect-exits-0-after-a-move](collect-exits-0-after-a-move.md) | `collect` exited with 0 though a move had stopped it |
@@ -650,6 +652,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [double-star-skips-top-folder](double-star-skips-top-folder.md) | A pattern with `**/` left out the files in no subfolder |
 | [dry-run-locks-the-old-release-out](dry-run-locks-the-old-release-out.md) | `restore --dry-run` made an earlier release refuse its own folder |
 | [emptied-file-waits-for-ever](emptied-file-waits-for-ever.md) | A file that the site's crash left empty waited for tape for ever |
+| [empty-database-before-head-fails](empty-database-before-head-fails.md) | A sound stage before `\| head` fails if it has an empty output open for reading and writing |
+| [empty-folder-blocks-another-tasks-file](empty-folder-blocks-another-tasks-file.md) | One task's empty folder stopped the delivery of another's file |
 | [empty-folder-breaks-a-steps-glob](empty-folder-breaks-a-steps-glob.md) | A step that 0.4.0 had accepted failed on its parent's empty folder |
 | [empty-folder-stops-delivery-to-subfolders](empty-folder-stops-delivery-to-subfolders.md) | An empty folder that the nodes might not make stopped all delivery |
 | [empty-folders-and-modes-are-dropped](empty-folders-and-modes-are-dropped.md) | An output's empty folders and modes were dropped |
@@ -679,6 +683,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [fetch-misses-lost-write-and-deletes](fetch-misses-lost-write-and-deletes.md) | `--fetch --delete` deleted outputs whose fetched files the disk had refused |
 | [fetch-takes-links-for-copies](fetch-takes-links-for-copies.md) | `--fetch --delete` into a tree of links copied nothing, and deleted |
 | [fetch-to-fuse-is-never-flushed](fetch-to-fuse-is-never-flushed.md) | `--fetch --delete` flushed nothing on a FUSE file system |
+| [files-go-into-bare-mount-point](files-go-into-bare-mount-point.md) | Whole files went into a bare mount point |
 | [find-fails-after-closed-descriptors](find-fails-after-closed-descriptors.md) | `find \| head` failed once a stage had closed its inherited descriptors |
 | [finished-in-place-reader-blocks-moves](finished-in-place-reader-blocks-moves.md) | An input was not moved for a pool though its reader in place had committed |
 | [flipped-epoch-keeps-node-out](flipped-epoch-keeps-node-out.md) | One flipped bit of its `epoch` file kept a node out, and nothing said why |
@@ -763,6 +768,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [map-enum-with-own-new-gets-wrong-values](map-enum-with-own-new-gets-wrong-values.md) | An enumeration with its own `__new__` had other numbers in a map's task |
 | [map-gives-up-on-run-of-bad-files](map-gives-up-on-run-of-bad-files.md) | A run of bad files cancelled a map, or cut its partial results short |
 | [map-is-cancelled-by-two-bad-hosts](map-is-cancelled-by-two-bad-hosts.md) | Two idle bad hosts got a sound map cancelled |
+| [map-omits-global-of-query](map-omits-global-of-query.md) | A mapped function lacked a global that only a query names |
 | [map-refuses-enum-with-unused-attribute](map-refuses-enum-with-unused-attribute.md) | `map` refused an enumeration whose members kept something that cannot be pickled |
 | [map-registers-subclasses-twice](map-registers-subclasses-twice.md) | A class that registers its subclasses saw a spare one in a map's task |
 | [map-results-lose-the-order-of-files](map-results-lose-the-order-of-files.md) | A map's results were not in the order of its list of files |
@@ -772,6 +778,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [mirror-with-two-copies-is-refused](mirror-with-two-copies-is-refused.md) | `--second-copies` refused a listing with two copies of a file |
 | [missing-inputs-misses-waiting-outputs](missing-inputs-misses-waiting-outputs.md) | `redo --missing-inputs` left out gone outputs that waited for their group |
 | [missing-settings-strike-good-copies](missing-settings-strike-good-copies.md) | A missing cluster.toml had sound copies struck out |
+| [mount-elsewhere-ends-function-process](mount-elsewhere-ends-function-process.md) | Any mount on the machine ended a function's process |
 | [moved-shared-input-stops-in-place-pools](moved-shared-input-stops-in-place-pools.md) | A shared input was moved to and fro, and each move voided the attempts that read it in place |
 | [moved-tape-api-is-never-found-again](moved-tape-api-is-never-found-again.md) | A Tape REST API that moved was never found again |
 | [moved-witness-is-silently-lost](moved-witness-is-silently-lost.md) | A single coordinator lost a witness that moved to a new address |
@@ -804,6 +811,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [one-odd-name-hides-xrootd-folder](one-odd-name-hides-xrootd-folder.md) | One name that is not UTF-8 hid its whole folder at XRootD |
 | [open-campaigns-new-files-crash-the-leader](open-campaigns-new-files-crash-the-leader.md) | New files of an open campaign crashed the leader |
 | [other-redo-passes-for-a-repeat](other-redo-passes-for-a-repeat.md) | A different redo under a used name passed for a repeat |
+| [outage-behind-redirector-leaks-pins](outage-behind-redirector-leaks-pins.md) | Releases made while the server behind a redirector was down left their files pinned |
 | [outage-counts-as-failing-time](outage-counts-as-failing-time.md) | `wait` took an outage for time in which every task had failed |
 | [outage-stops-a-running-attempt](outage-stops-a-running-attempt.md) | When all workers lost the storage nodes, a finished result was thrown away |
 | [own-err-trap-ends-strictness](own-err-trap-ends-strictness.md) | A script's own `ERR` trap let a sourced `set +e` hold |
@@ -858,6 +866,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [redo-step-claims-late](redo-step-claims-late.md) | After a redo of its parent, a `with_raw` step had no claims until the next plan |
 | [refused-cancel-leaks-pins](refused-cancel-leaks-pins.md) | A file whose cancel was refused with 400 or 409 was pinned when it came, and never released |
 | [refused-cancel-stops-all-reads-unnamed](refused-cancel-stops-all-reads-unnamed.md) | Requests that a site would neither serve nor cancel stopped all reads, and no alarm said so |
+| [refused-probe-behind-redirector-stops-all-reads](refused-probe-behind-redirector-stops-all-reads.md) | Behind a redirector, nothing was staged if the server refused to cancel an unknown request |
 | [refused-recall-stalls-delivery](refused-recall-stalls-delivery.md) | A site that refused to recall a file stalled its delivery for good |
 | [refused-releases-hide-second-copies](refused-releases-hide-second-copies.md) | Files waited at a library that refused releases, though another had them |
 | [rehearse-calls-a-long-fault-stuck](rehearse-calls-a-long-fault-stuck.md) | `rehearse` called a run stuck while its own fault lasted |
@@ -896,6 +905,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [resubmit-after-upgrade-is-refused](resubmit-after-upgrade-is-refused.md) | A repeat of a 0.4.0 campaign with `files` was refused after the upgrade |
 | [resume-step-claims-late](resume-step-claims-late.md) | After `resume` of a suspended parent, its step got its claims a plan later |
 | [retired-witness-bars-the-restart](retired-witness-bars-the-restart.md) | A witness that the next start needed was called `drained` |
+| [retries-all-on-one-host](retries-all-on-one-host.md) | A campaign's last tasks spend all their retries on a host that has just broken |
 | [retry-after-date-is-ignored](retry-after-date-is-ignored.md) | `Retry-After` as a date was ignored |
 | [retry-after-lost-answer-runs-twice](retry-after-lost-answer-runs-twice.md) | One `retry` was carried out twice after a lost answer |
 | [retry-dissolves-a-full-group](retry-dissolves-a-full-group.md) | A `retry` superseded a good merge, for a join that could not fit |
@@ -906,6 +916,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [rolled-back-rack-loses-accepted-changes](rolled-back-rack-loses-accepted-changes.md) | A rack came back on old disks, and accepted changes were lost |
 | [rolled-back-rack-passes-the-cap](rolled-back-rack-passes-the-cap.md) | After a restore, a rack on old disks could be given an absent node's share |
 | [root-agent-aborts-and-never-delivers](root-agent-aborts-and-never-delivers.md) | The agent for `root://` aborted every few hundred calls |
+| [root-segfault-commits](root-segfault-commits.md) | A ROOT macro that crashes at ROOT's prompt commits half its output |
 | [rotten-sent-file-stalls-unseen](rotten-sent-file-stalls-unseen.md) | A rotten sent file stopped its campaign, and nothing said so |
 | [route-to-own-folder-never-delivers](route-to-own-folder-never-delivers.md) | A route to the destination's own folder stopped all delivery, with no alarm |
 | [s3-bad-object-stops-the-library](s3-bad-object-stops-the-library.md) | One broken S3 object stopped the whole library |
@@ -929,6 +940,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [scan-stops-at-first-page](scan-stops-at-first-page.md) | `scan` took the first page of a bucket for all of it |
 | [scan-takes-dark-current-for-a-link](scan-takes-dark-current-for-a-link.md) | A scan at XRootD took the folder `dark_current` for a link |
 | [scan-takes-snapshots-and-links-twice](scan-takes-snapshots-and-links-twice.md) | `scan` took snapshots and links for further files |
+| [scan-with-debians-xrdfs-leaves-sound-files-out](scan-with-debians-xrdfs-leaves-sound-files-out.md) | With Debian 12's `xrdfs`, a scan left out sound files as possible links |
+| [scattered-requests-clog-linked-campaigns](scattered-requests-clog-linked-campaigns.md) | Scattered requests clog campaigns whose tasks link the same files |
 | [scratch-full-between-two-looks](scratch-full-between-two-looks.md) | The scratch was full only between two looks |
 | [scratch-too-long-for-sockets](scratch-too-long-for-sockets.md) | `TMPDIR` was too long for a socket in a batch job's scratch |
 | [scrub-never-returns-to-old-outputs](scrub-never-returns-to-old-outputs.md) | While a node took in over 50 MB/s, its scrub never came back to old outputs |
@@ -953,6 +966,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [sourced-file-calls-scripts-helper](sourced-file-calls-scripts-helper.md) | A sourced `set +e` held if the file called a function of the script, or beside Python's `set()` |
 | [sourced-file-ends-strict-mode](sourced-file-ends-strict-mode.md) | A sourced file's `set +e` let every later failure of a script pass |
 | [sourced-file-goes-on-after-error](sourced-file-goes-on-after-error.md) | A script goes on after an error in arithmetic under `source` or `eval` |
+| [sourced-function-ends-strictness](sourced-function-ends-strictness.md) | A sourced function's `set +e` held in three further ways |
 | [sourced-function-goes-on-after-error](sourced-function-goes-on-after-error.md) | A sourced function went on after a failure, once a set-up file had said `set +e` |
 | [sqlite-before-head-commits-cut](sqlite-before-head-commits-cut.md) | A stage was excused for an SQLite output that it had changed |
 | [staged-files-take-the-last-inode](staged-files-take-the-last-inode.md) | Staged files took every inode, so no output could be stored and none of them was released |
@@ -964,6 +978,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [step-ends-wait-before-its-deliveries](step-ends-wait-before-its-deliveries.md) | A parent's held task ended `wait` before its step's deliveries |
 | [step-is-held-before-parents-later-sweep](step-is-held-before-parents-later-sweep.md) | A step was `held` while its parent had a later sweep to come |
 | [step-on-sample-never-ends](step-on-sample-never-ends.md) | A step that read a step's sample never ended after a redo |
+| [step-remainder-lists-sound-outputs](step-remainder-lists-sound-outputs.md) | A step's remainder listed tasks whose outputs were not lost |
 | [step-stays-abandoned-after-file-returns](step-stays-abandoned-after-file-returns.md) | A `with_raw` step's task stayed abandoned after its retired file had come back |
 | [stop-and-cont-pass-for-a-freeze](stop-and-cont-pass-for-a-freeze.md) | A plain suspension now and then handed back a sound pipeline |
 | [stop-overwrites-the-folder-put-back](stop-overwrites-the-folder-put-back.md) | A stopping coordinator overwrote the current log that had been put back |
@@ -979,8 +994,11 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [suspended-sum-is-split](suspended-sum-is-split.md) | A sum that was suspended during a redo came back as two tasks |
 | [suspension-uses-up-the-time-limit](suspension-uses-up-the-time-limit.md) | A suspension used up a task's time limit |
 | [tape-outage-stops-parents-commits](tape-outage-stops-parents-commits.md) | While the tape service was down, one `retry` stopped all of a parent's commits |
+| [task-waits-while-another-pool-idles](task-waits-while-another-pool-idles.md) | A task waited behind a long one while another pool was idle |
+| [tcsh-pipeline-commits-cut](tcsh-pipeline-commits-cut.md) | A failed stage in a tcsh script commits |
 | [tee-before-head-commits-half](tee-before-head-commits-half.md) | `reco \| tee out \| head` committed a file that was cut off |
 | [temporary-code-keeps-task-on-bad-host](temporary-code-keeps-task-on-bad-host.md) | A task that bad hosts end with a temporary code is slow to reach a good one |
+| [temporary-file-of-a-survivor-fails-stage](temporary-file-of-a-survivor-fails-stage.md) | `paste <(... \| tac) \| head` failed now and then |
 | [third-copy-listing-is-refused](third-copy-listing-is-refused.md) | A listing with a lone third copy was refused whole |
 | [third-copy-replaces-the-second](third-copy-replaces-the-second.md) | A third copy's listing replaced the second copy |
 | [timeout-that-runs-out-commits](timeout-that-runs-out-commits.md) | A `timeout` that ran out was excused, and so was a stage that ended itself |
@@ -1013,12 +1031,14 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [upgrade-shifts-shared-inputs](upgrade-shifts-shared-inputs.md) | After the upgrade, a running `with_raw` step got another file as `{input3}` |
 | [upgraded-group-is-split](upgraded-group-is-split.md) | A group that 0.4.0 had formed was split by a retry, or stayed split through a redo |
 | [upgraded-manifests-omit-standing-outputs](upgraded-manifests-omit-standing-outputs.md) | After an upgrade and a change of `path`, the manifests left out most standing outputs |
+| [urgent-work-lets-bad-hosts-cancel-a-map](urgent-work-lets-bad-hosts-cancel-a-map.md) | Bad hosts got a sound map cancelled while urgent work kept the good host busy |
 | [verify-stops-at-a-bad-sector](verify-stops-at-a-bad-sector.md) | `library verify` ended at the first read error, and named no cartridge |
 | [wait-ends-as-a-stranger-frees-room](wait-ends-as-a-stranger-frees-room.md) | `wait` ended early, just as an unrelated campaign freed room |
 | [wait-ends-as-the-destination-returns](wait-ends-as-the-destination-returns.md) | A healthy campaign was `held` for a moment as its destination returned |
 | [wait-ends-before-deliveries-if-a-task-is-held](wait-ends-before-deliveries-if-a-task-is-held.md) | One held task ended `wait` before the deliveries |
 | [wait-ends-before-half-read-tasks](wait-ends-before-half-read-tasks.md) | `wait` ended behind held tasks, though tasks with some of their inputs then ran |
 | [wait-ends-before-owed-sequel](wait-ends-before-owed-sequel.md) | `wait` exited with 3 just before a new leader finished a redo of shared files |
+| [wait-gets-500-for-a-new-campaign](wait-gets-500-for-a-new-campaign.md) | `wait` got a 500 just after a `submit` |
 | [wait-gives-up-before-workers-return](wait-gives-up-before-workers-return.md) | After a restart, `wait` gave up on a failing campaign before its workers were back |
 | [wait-gives-up-during-a-sound-probe](wait-gives-up-during-a-sound-probe.md) | `wait` gave up while a sound probe was running |
 | [wait-hangs-behind-a-failing-redo](wait-hangs-behind-a-failing-redo.md) | `wait` hung behind a failing redo that it did not name |
@@ -1036,6 +1056,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [word-debug-ends-strictness](word-debug-ends-strictness.md) | The word DEBUG after a `trap` let a sourced `set +e` hold |
 | [word-eval-keeps-functions-set-plus-e](word-eval-keeps-functions-set-plus-e.md) | The word eval in a comment let a sourced function's `set +e` hold |
 | [worker-cut-off-from-a-rack-swallows-tasks](worker-cut-off-from-a-rack-swallows-tasks.md) | A worker that missed one of two racks got tasks that it could never store |
+| [worker-tests-depend-on-timing](worker-tests-depend-on-timing.md) | Two checks of the worker failed now and then, with the worker right |
 | [workerless-requests-take-the-last-room](workerless-requests-take-the-last-room.md) | Requests with no workers took the last room beside a stalled production |
 | [wrapper-before-head-commits-cut](wrapper-before-head-commits-cut.md) | A wrapper before `\| head` hid its child's cut file |
 | [xrootd-lost-release-is-repeated](xrootd-lost-release-is-repeated.md) | After a broken connection, XRootD got a release or a stage twice |

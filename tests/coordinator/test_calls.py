@@ -347,7 +347,7 @@ async def test_a_repeated_delete_takes_nothing_more(tmp_path):
 async def test_a_delete_takes_no_more_than_its_question_counted(tmp_path):
     def delete(agreed):
         with Client(rig.site) as blocking:
-            campaigns._delete(blocking, "done", True, agreed, None)
+            campaigns._delete(blocking, "done", True, False, agreed, None)
 
     async with small(tmp_path) as (rig, client):
         await client.command(c.Redo(campaign="done", name="one", tasks=["0"]))
