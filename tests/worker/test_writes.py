@@ -105,15 +105,18 @@ def outlive(parent=os.getppid()):
         time.sleep(0.01)
 exec(sys.argv[1])
 """
+MAY_HAVE_USED_IT = pytest.mark.xfail(strict=True, raises=NoResult, reason="a result may come of it")
 
 
 @pytest.mark.parametrize(
     ("steps", "is_sound"),
     [
-        ("write(); os.unlink('t'); outlive()", True),
-        ("write(); os.close(file); outlive(); os.unlink('t')", True),
-        ("write(); outlive(); os.unlink('t')", True),
-        ("outlive(); write(); os.unlink('t')", True),
+        pytest.param("write(); os.unlink('t'); outlive()", True, marks=MAY_HAVE_USED_IT),
+        pytest.param(
+            "write(); os.close(file); outlive(); os.unlink('t')", True, marks=MAY_HAVE_USED_IT
+        ),
+        pytest.param("write(); outlive(); os.unlink('t')", True, marks=MAY_HAVE_USED_IT),
+        pytest.param("outlive(); write(); os.unlink('t')", True, marks=MAY_HAVE_USED_IT),
         ("write(); outlive()", False),
         ("write(); os.close(file); outlive()", False),
         ("write(); outlive(); os.link('t', 'u'); os.unlink('t')", False),
@@ -129,3 +132,9 @@ async def test_a_child_that_outlives_a_stage_may_still_remove_its_own_file(bench
         assert await bench.run(*command, env={"OUTLIVES": OUTLIVES}) == {"x": b"a\n"}
     else:
         assert "also wrote to" in (await bench.fail(*command, env={"OUTLIVES": OUTLIVES})).log_tail
+
+
+async def test_a_result_that_a_survivor_makes_from_a_cut_temporary_file_does_not_commit(bench):
+    counts = "sort > t; wc -l < t >&3; rm t"
+    lines = f"exec 3> n; seq 500000 | tee >({counts}) | head -n 100000"
+    assert "also wrote to" in (await bench.fail("bash", "-c", lines, ">", "x")).log_tail

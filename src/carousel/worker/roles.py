@@ -170,14 +170,9 @@ class Process:
         of_shell = self._is_shell or (self.parent and self.parent._is_shell)
         if self._lost_reader and of_shell and self._can_be_watched and not self._watched:
             written = written or "files, for all that is known"
-        self._end = end._replace(lost_reader=self._lost_reader, cut_file=_as_text(written))
+        cut_file = os.fsencode(written).decode(errors="replace")
+        self._end = end._replace(lost_reader=self._lost_reader, cut_file=cut_file)
         self._report(self._end._replace(role=self._role), self)
-
-    def unsettled_end(self) -> End | None:
-        """Give its end as that stands while its survivors have a file, which they may remove."""
-        if not (self._end and (file := next(iter(self.writes.unsettled), ""))):
-            return None
-        return self._end._replace(role=self._role, cut_file=self._end.cut_file or _as_text(file))
 
     def asks_after_failed_child(self, call_begins: bool) -> bool:
         """See if its last child was a job. True if it must be asked again at its next system call.
@@ -240,10 +235,6 @@ class Process:
         if not (failed._doubted_id and self._last_job_at):
             return False
         return last_job.read(self.pid, self._last_job_at) == failed._doubted_id
-
-
-def _as_text(file: str) -> str:
-    return os.fsencode(file).decode(errors="replace")
 
 
 def _is_deaf(status: proc.Status) -> bool:

@@ -244,10 +244,9 @@ class Tracer:
         return total_s
 
     def ends(self) -> list[End]:
-        unsettled = {end: x for x in self._processes.values() if (end := x.unsettled_end())}
         return [
             end._replace(piped_to=process.reader.program) if process.reader else end
-            for end, process in (self._ends | unsettled).items()
+            for end, process in self._ends.items()
         ]
 
     def _look_at_call(self, thread: int, is_disturbed: bool) -> None:
@@ -322,8 +321,6 @@ class Tracer:
             resuming.expect_signal(ended.parent)
 
     def _forget(self, pid: int) -> None:
-        if (process := self._processes.get(pid)) and (end := process.unsettled_end()):
-            self._report(end, process)
         for table in (
             self._ended,
             self._processes,
@@ -407,10 +404,8 @@ class Tracer:
 
     def _removes(self, thread: int, start: int, address: int) -> None:
         self._before_removal()
-        path = proc.path_named(thread, start, address)
         if len(self.removed_in) < MOST_FOLDERS:
-            self.removed_in.add(os.path.dirname(path))
-        self._process(self._leader_of(thread)).writes.removes(os.path.normpath(path))
+            self.removed_in.add(os.path.dirname(proc.path_named(thread, start, address)))
 
     def _stopper(self, fields: proc.Status, status: int) -> Stopper:
         told = self._told.get(fields.process, {})

@@ -32,7 +32,6 @@ class Use(NamedTuple):
     by: "Writes"
     fed_by: str = ""  # the process's input
     before: proc.About | None = None  # the file as it was, if it is the task's own
-    is_final: bool = False  # it was held by a process that lost its reader, so no removal helps
 
 
 class Files:
@@ -63,8 +62,6 @@ class Writes:
         self._birthday_ns = time.time_ns()
         self._uses: dict[str, Use] = {}
         self._spared: set[str] = set()  # its output, its errors and its locks
-        # Once it has ended: the files that count only until one of its descendants removes them.
-        self.unsettled: dict[str, None] = {}
 
     def names(self, path: str) -> None:
         """It is about to open a path for writing, or to move or link a file there."""
@@ -73,13 +70,6 @@ class Writes:
             _keep(self.files.with_writer, path, None)
         if self.files.is_own(path):
             self._add(path, Use("named", self, proc.link(self._pid, 0), proc.about(path)))
-
-    def removes(self, path: str) -> None:
-        """It is about to remove a file, which was then only for its own use, as with `sort`."""
-        for writes in (self, *self._outer):
-            writes.unsettled.pop(path, None)
-            if (use := writes._uses.get(path)) and not use.is_final:
-                del writes._uses[path]
 
     def takes(self, source: int) -> None:
         """It is about to write to a descriptor, or to take that for its output."""
@@ -121,18 +111,8 @@ class Writes:
                         self._holds(pid, number, opened, file in given.values())
 
     def written(self, given: dict[int, str]) -> str:
-        """Name a file that it has written, or a pipe that leads out of it, if there is one.
-
-        Those that may yet be removed become `unsettled` instead.
-        """
-        for file, use in reversed([*self._uses.items()]):
-            if self._counts(file, given):
-                may_go = self._may_grow(use) or (use.how == "held" and not use.is_final)
-                if not may_go or len(self.unsettled) >= REMEMBERED:
-                    return file
-                self.unsettled[file] = None
-                del self._uses[file]
-        return ""
+        """Name a file that it has written, or a pipe that leads out of it, if there is one."""
+        return next((file for file in reversed(self._uses) if self._counts(file, given)), "")
 
     def ended(self) -> None:
         self._ended_ns, self._outer, self._uses = time.monotonic_ns(), [], {}
@@ -149,11 +129,8 @@ class Writes:
         if use.how == "inherited" and file in self.files.with_writer:
             return False  # as in `yes | head >&3`
         now = proc.about(file)
-        return self._may_grow(use) or (now != use.before and now.size_bytes > 0)
-
-    def _may_grow(self, use: Use) -> bool:
-        is_of_survivor = use.by is not self and use.by._ended_ns == math.inf
-        return is_of_survivor and use.how in ("named", "output")
+        may_grow = use.how != "inherited" and use.by is not self and use.by._ended_ns == math.inf
+        return may_grow or (now != use.before and now.size_bytes > 0)
 
     def _holds(self, pid: int, number: int, opened: dict[int, str], is_given: bool) -> None:
         file = opened[number]
@@ -173,9 +150,7 @@ class Writes:
                 use = Use("named", self, opened.get(0, ""), proc.about(file))
                 self._uses.setdefault(file, use)  # bytes may yet come out of a buffer
             elif is_writing and not _is_saved(pid, number):
-                is_final = pid == self._pid or opened.get(1) in self._spared
-                is_final |= file in self._uses and self._uses[file].is_final
-                _keep(self._uses, file, Use("held", self, opened.get(0, ""), is_final=is_final))
+                _keep(self._uses, file, Use("held", self, opened.get(0, "")))
 
     def _add(self, file: str, use: Use) -> None:
         for writes in (self, *self._outer):
