@@ -42,4 +42,5 @@ A successor in a sound folder that was left, or in a whole copy of its folder, n
 
 ## Cost
 
+A delete of 2,500 outputs in a folder took 0.70, 0.65 and 0.71 s before, and takes 2.10, 1.56 and 2.17 s, in alternating runs at a load of about 10. With each path resolved first, it took 5 to 6 s.
 One more order in the protocol, and one record in the catalog. A dry run of `collect` counts outputs that the look may then spare.

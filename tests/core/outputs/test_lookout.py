@@ -23,10 +23,16 @@ def site_with_a_folder() -> Moving:
 
 
 def check_files(site: Moving):
-    its = site.catalog.campaign("calib").id, np.arange(4)
-    return site._answer(
-        site._ask(lambda now, n: deletion.check_files(site.engine.at(now).context, n, *its))
-    )
+    """Look as a plain delete does."""
+    outputs = [(site.catalog.campaign("calib").id, np.arange(4), np.ones(4))]
+
+    def check(now, request, *part):
+        deletion.check_files(site.engine.at(now).context, request, *part)
+
+    for part in deletion.delivered_parts(site.catalog, outputs):
+        if not isinstance(answer := site._answer(site._ask(check, *part)), Outcome):
+            return answer
+    return Outcome(changed=False, message="")
 
 
 def lose_successors(site: Moving, url: str) -> None:
@@ -441,3 +447,32 @@ def test_hooks_hear_of_no_new_end_for_each_missing_file_that_is_delivered_again(
     review("delivering")
     site.holds = lambda order: False
     assert review("done") == 1
+
+
+def test_delivered_intermediate_outputs_stay_while_there_is_no_destination_to_look_at():
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER), intermediate=True)
+    site.step("skim", "calib", seconds=1_000)
+    site.until(lambda: site.status("calib").delivered == 4)
+    site.places[FOLDER] = Place("new")
+    site.settle()
+    site.amend("calib", remove=True)
+    site.wait(200)
+    assert len(site.kept("calib")) == 4
+    site.amend("calib", url="s3://new")
+    site.wait(200)
+    assert len(site.places["s3://new"].files) == 4 and not site.kept("calib")
+
+
+def test_a_delete_looks_for_a_superseded_output_until_it_has_a_successor():
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER))
+    site.settle()
+    site.redo("calib", [0], seconds=5_000)
+    site.amend("calib", url="s3://new")
+    site.wait(200)
+    assert isinstance(check_files(site), Outcome)
+    site.places[FOLDER].files.clear()
+    assert "task t0" in str(check_files(site))
+    site.settle()
+    assert isinstance(check_files(site), Outcome)

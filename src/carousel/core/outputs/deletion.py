@@ -11,6 +11,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import unreadable
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.succession import unreplaced
 from carousel.core.context import Context, Sighting
 from carousel.core.outputs import retention
 from carousel.core.outputs.lookout import LOOK_OUTPUTS
@@ -35,12 +36,18 @@ def scope(campaign: Campaign) -> list[Campaign]:
 
 
 def delivered_parts(catalog: Catalog, outputs: Sequence[Outputs]) -> Iterator[tuple[int, Tasks]]:
-    """Give those that were delivered and are still on the nodes, a look's worth at a time."""
+    """Give the latest versions that were delivered and are still on the nodes, a look's worth at a
+    time. The superseded ones come apart from the valid.
+    """
     for number, tasks, _ in in_parts(outputs):
         if (member := catalog.campaigns[number]).destination:
-            kept = tasks[member.flags[tasks] & int(SETTLED) == TaskFlag.DELIVERED]
-            for at in range(0, len(kept), LOOK_OUTPUTS):
-                yield number, kept[at : at + LOOK_OUTPUTS]
+            kept = tasks[member.flags[tasks] & int(SETTLED | TaskFlag.DOOMED) == TaskFlag.DELIVERED]
+            valid = member.state[kept] == TaskState.COMMITTED
+            if len(lasts := kept[~valid]):
+                lasts = lasts[unreplaced(catalog, member.root)[number][lasts]]
+            for its in (kept[valid], lasts):
+                for at in range(0, len(its), LOOK_OUTPUTS):
+                    yield number, its[at : at + LOOK_OUTPUTS]
 
 
 def check_files(
@@ -49,7 +56,7 @@ def check_files(
     """Refuse a delete unless the files are seen of each of these outputs that it would take."""
     member = context.catalog.campaigns[number]
     going = retention.against_command(context.catalog, member, tasks, False).free
-    going &= (member.state[tasks] == TaskState.COMMITTED) & (member.flags[tasks] & DROPPED == 0)
+    going &= member.flags[tasks] & DROPPED == 0
     tasks = tasks[going & ~unreadable(context.catalog, member, tasks)]
 
     def heard(sighting: Sighting) -> None:
@@ -61,7 +68,9 @@ def check_files(
             context.ready.replies.append((request, _refusal(member, unseen, sighting.trouble)))
 
     if member.destination and len(tasks):
-        context.look_for_files(member, tasks, heard)
+        # A superseded output does not follow its campaign to another place.
+        superseded = bool((member.state[tasks] == TaskState.SUPERSEDED).all())
+        context.look_for_files(member, tasks, heard, anywhere=superseded)
     else:
         context.ready.replies.append((request, Outcome(changed=False, message="")))
 
@@ -69,11 +78,15 @@ def check_files(
 def _refusal(member: Campaign, unseen: Tasks, trouble: str) -> Conflict:
     there, task = member.destinations[-1], member.tasks.names[int(unseen[0])]
     cause = trouble or f"a file of task {task} is missing at {' or '.join(there.urls)}, or changed"
+    cure = "`--fetch DIR --unreplaced` saves them, since they are superseded"
+    if member.state[unseen[0]] == TaskState.COMMITTED:
+        cure = (
+            f"To deliver them again, `carousel amend {member.name} --no-destination`, and then "
+            "give --destination again"
+        )
     return Conflict(
         f"nothing is deleted, since the nodes may have the last copies of what {member.name} "
-        f"delivered ({cause}). If you have moved or removed those files, add --unchecked. To "
-        f"deliver them again, `carousel amend {member.name} --no-destination`, and then give "
-        "--destination again"
+        f"delivered ({cause}). If you have moved or removed those files, add --unchecked. {cure}"
     )
 
 

@@ -62,7 +62,8 @@ def may_go_unasked(
     # A restore may have forgotten that the order was taken back, or that another step came.
     doubted = member.attempt[rows] < member.root.facts.spared_floor
     kept = ~delivered & (doubted | (valid & flagged(member, rows, TaskFlag.KEPT)))
-    kept |= valid & delivered & unvouched(member)
+    # With no destination, nobody can look for the files.
+    kept |= valid & delivered & (unvouched(member) or not member.destination)
     return np.asarray(_retained(member, rows, delivered, last, passed).free & ~kept)
 
 

@@ -85,7 +85,7 @@ def _going(supposed: _Supposed, member: Campaign) -> Ints:
     for reader, step in consumers(root, supposed.onlookers):
         if reader is not cancelled:
             going |= consumed_by(reader, step, keys)
-    going &= (flags & DELIVERED > 0) | ((flags & KEPT == 0) & (member.destination is None))
+    going &= flags & DELIVERED > 0 if member.destination else flags & (KEPT | DELIVERED) == 0
     for reader, step in live_readers(root):
         patterns = bool(reader.spec.outputs_of and reader.spec.outputs_of.files)
         if reader is supposed.step:  # what it does not claim now does not go by its doing
