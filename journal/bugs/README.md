@@ -627,6 +627,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [crashed-store-leaves-cut-files-in-the-way](crashed-store-leaves-cut-files-in-the-way.md) | A cut-off file that a killed rclone left held its campaign |
 | [ctrl-c-is-ignored-after-submit](ctrl-c-is-ignored-after-submit.md) | Ctrl-C did not end a wait in a process that had submitted |
 | [cure-of-share-below-collects-last-version](cure-of-share-below-collects-last-version.md) | A second `collect` took the last versions after a share below the destination had died |
+| [cure-removes-last-intermediate-copies](cure-removes-last-intermediate-copies.md) | `amend --no-destination` removed the last copies of intermediate outputs |
 | [cursor-misses-redo-after-move](cursor-misses-redo-after-move.md) | After a move, no manifest told of a redo until a new output was delivered |
 | [cursor-never-reads-a-far-site](cursor-never-reads-a-far-site.md) | The cursor never got a page from a far site |
 | [cut-checksum-is-accepted](cut-checksum-is-accepted.md) | A listing that was cut in its last checksum was accepted |
@@ -645,6 +646,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [declared-function-breaks-under-sh](declared-function-breaks-under-sh.md) | A script's function failed when it was handed to `sh` |
 | [defer-loses-its-sweep-in-failover](defer-loses-its-sweep-in-failover.md) | The sweep that `defer` gives was lost in a failover |
 | [delete-across-restore-takes-unfetched](delete-across-restore-takes-unfetched.md) | `--fetch --delete` across a restore deleted outputs that it had never fetched |
+| [delete-takes-unreplaced-without-look](delete-takes-unreplaced-without-look.md) | A delete took superseded last versions whose folder had died |
 | [delivered-output-on-an-absent-node-is-in-no-count](delivered-output-on-an-absent-node-is-in-no-count.md) | A delivered output whose last copy was on a written-off node was in no count |
 | [detail-tells-of-uncommitted-campaign](detail-tells-of-uncommitted-campaign.md) | `detail` told of a campaign that never became durable |
 | [detour-to-a-dead-library](detour-to-a-dead-library.md) | A failing file was turned to a library that was out |

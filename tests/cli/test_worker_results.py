@@ -5,12 +5,8 @@ import re
 import shutil
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from carousel.cli.common import Exit
-from carousel.net import ports
-from carousel.site import credentials, init
-from tests.support.clusters import Shell, write_files
+from tests.support.clusters import Shell, move_to_free_ports, write_files
 from tests.support.sites import eventually
 
 ALL = {"datasets": ["raw"]}
@@ -76,13 +72,7 @@ def test_a_script_with_a_harmless_failure_commits_after_the_command_that_it_prin
 
 def test_a_campaign_that_was_accepted_with_empty_outputs_allowed_keeps_that_rule(tmp_path):
     shutil.unpack_archive(Path(__file__).parents[1] / "formats" / "format-1.zip", tmp_path)
-    carousel = Shell(tmp_path)
-    cluster = carousel.site.cluster
-    moved = {
-        kind: [replace(node, port=ports.free_port()) for node in getattr(cluster, kind)]
-        for kind in ("coordinator", "storage")
-    }
-    credentials.create(init.save(tmp_path / "cluster", replace(cluster, **moved)))
+    move_to_free_ports(carousel := Shell(tmp_path))
     with carousel.cluster():
         same = carousel.campaign("held", ["false"], {"files": ["/raw/f002*"]}, retries=0)
         assert not carousel.json("submit", same)["changed"]
