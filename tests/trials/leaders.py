@@ -9,8 +9,8 @@ from typing import get_args
 import msgspec
 import pyarrow as pa
 
+from carousel.core.catalog import mentions, snapshot
 from carousel.core.catalog import records as r
-from carousel.core.catalog import snapshot
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
@@ -71,7 +71,7 @@ class Log:
         before = list(map(_stored, catalog.campaigns))
         for entry in self._entries[position:]:
             record = _DECODER.decode(entry)
-            for blob in r.blobs_of(record):
+            for blob in mentions.blobs_of(record):
                 catalog.attach(blob, self.blobs[blob])
             catalog.apply(record)
             catalog.sealing.advance(rows=3)  # as a follower does, with records in between

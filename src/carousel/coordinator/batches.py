@@ -5,6 +5,7 @@ from typing import Any
 import msgspec
 
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Entry
+from carousel.core.catalog import mentions
 from carousel.core.catalog.records import (
     AnyRecord,
     Committed,
@@ -14,8 +15,6 @@ from carousel.core.catalog.records import (
     StepRedone,
     TasksChanged,
     TaskState,
-    attachments_of,
-    blobs_of,
 )
 from carousel.files import FORMAT, require_format
 
@@ -56,8 +55,8 @@ def to_entries(batch: Batch, data: bytes, after: int) -> list[Entry]:
         marks = _FIRST * (start == 0) | _LAST * (start + room >= len(data))
         entries.append(Entry(sequence, bytes((FORMAT, marks)) + data[start : start + room]))
     entries[-1].blobs = [
-        *(blob for record in batch.records for blob in blobs_of(record)),
-        *{blob: None for record in batch.records for blob in attachments_of(record)},
+        *(blob for record in batch.records for blob in mentions.blobs_of(record)),
+        *{blob: None for record in batch.records for blob in mentions.attachments_of(record)},
         *(blob for segment in batch.sealed for blob in (segment.commits, segment.failures)),
     ]
     entries[-1].redos = [name for record in batch.records if (name := _redo_begun(record))]

@@ -24,8 +24,8 @@ from carousel.coordinator import batches, tables, volumes
 from carousel.coordinator.archive import ArchiveStore
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.ledger import Ledger, campaigns_in
+from carousel.core.catalog import mentions, snapshot
 from carousel.core.catalog import records as r
-from carousel.core.catalog import snapshot
 from carousel.core.catalog.campaign import Campaign, Facts
 from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.site_facts import SiteFacts
@@ -177,7 +177,7 @@ class Replica:
     async def _apply(self, sequence: int, data: bytes) -> None:
         batch = batches.decode(data)
         for record in batch.records:
-            if blob := r.blob_to_attach(record):
+            if blob := mentions.blob_to_attach(record):
                 if isinstance(record, r.FilesAdded | r.FilesMoved | r.FilesCorrected):
                     self.catalog.attach(blob, await asyncio.to_thread(self.archives.load, blob))
                 else:

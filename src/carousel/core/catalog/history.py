@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from carousel import units
+from carousel.core.catalog import mentions
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Decision
 from carousel.core.catalog.records import TaskState
@@ -51,7 +52,7 @@ def may_have_come_back(root: Campaign) -> bool:
 
 def decided(campaign: Campaign, record: r.Record, what: str) -> None:
     facts = campaign.facts
-    facts.decisions.append(Decision(record.at, what, not r.tasks_of(record)))
+    facts.decisions.append(Decision(record.at, what, not mentions.tasks_of(record)))
     del facts.decisions[1:-MAX_DECISIONS]
     if campaign.ended or not (facts.phase == r.Phase.ASIDE or facts.counts[TaskState.DEFERRED]):
         facts.yielded = None

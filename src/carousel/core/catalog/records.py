@@ -3,7 +3,6 @@
 Records are stored, so a field is only ever added last and with a default.
 """
 
-from collections import defaultdict
 from enum import IntEnum, IntFlag
 from typing import Literal
 
@@ -760,47 +759,3 @@ AnyRecord = (
     | OutputsUnflagged | MountSeen | Manifested | ManifestsRead | RedoForgotten | CollectGiven
     | YieldAfter | HeldUp | Yielded | SequelOwed | Suspected
 )  # fmt: skip
-
-
-def blobs_of(record: Record) -> list[str]:
-    """Return the bulk files that a record names."""
-    if isinstance(record, FilesAdded | FilesMoved | FilesCorrected | TasksListed | TasksAdded):
-        return [record.blob]
-    if isinstance(record, Declared):
-        named = None if record.enclosed else record.blob, record.skipped_blob
-        return list(filter(None, named))
-    return []
-
-
-def blob_to_attach(record: Record) -> str | None:
-    """Return the bulk file whose content the catalog must be given before it applies the record."""
-    enclosed = isinstance(record, Declared) and record.enclosed
-    return None if enclosed else next(iter(blobs_of(record)), None)
-
-
-def attachments_of(record: Record) -> list[str]:
-    """The further bulk files that a record names, which only workers read."""
-    sent = record.spec.sent if isinstance(record, Declared | Reconfigured) else {}
-    return [its.sha256 for its in sent.values()]
-
-
-def tasks_of(record: Record) -> list[tuple[int, NDArray[np.int32]]]:
-    """The tasks whose columns a record changes, by campaign."""
-    if isinstance(
-        record,
-        TasksChanged
-        | Blamed
-        | OutputsMoved
-        | OutputsGone
-        | OutputsFlagged
-        | OutputsUnflagged
-        | OutputsDeleted
-        | DeliveriesUndone
-        | DropsUndone
-        | AttemptsVoided,
-    ):
-        return [(record.campaign, unpack(record.tasks))]
-    tasks = defaultdict(list)
-    for result in record.results if isinstance(record, Committed) else ():
-        tasks[result.campaign].append(result.task)
-    return [(campaign, np.array(its, np.int32)) for campaign, its in tasks.items()]

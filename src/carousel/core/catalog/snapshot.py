@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from carousel.core.catalog import columns, records
+from carousel.core.catalog import columns, mentions, records
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Facts
 from carousel.core.catalog.files import Files
@@ -122,7 +122,7 @@ class Snapshot:
     def _put_by(self, record: records.Record, touched: Collection[int]) -> None:
         for campaign in filter(self.pages.__contains__, touched):
             self.facts(campaign)
-        for campaign, tasks in records.tasks_of(record):
+        for campaign, tasks in mentions.tasks_of(record):
             if self.pages.get(campaign):
                 its = _columns(self._catalog.campaigns[campaign])
                 values = {name: column[tasks] for name, column in its.items()}
@@ -136,14 +136,14 @@ def take(catalog: Catalog, *, whole: bool) -> tuple[bytes, dict[PageKey, Page]]:
 
 
 def _site_blobs(site: SiteFacts) -> list[str]:
-    return [blob for record in site.inventory for blob in records.blobs_of(record)]
+    return [blob for record in site.inventory for blob in mentions.blobs_of(record)]
 
 
 def blobs_of(facts: Facts) -> list[str]:
     """Return a campaign's task lists, its skipped inputs, and the files that it has ever sent."""
     sent = {its.sha256: None for each in facts.sent.values() for its in each.values()}
     later = facts.grown_blob, *facts.pieces
-    return [*records.blobs_of(facts.declared), *filter(None, later), *sent]
+    return [*mentions.blobs_of(facts.declared), *filter(None, later), *sent]
 
 
 def _task_list(blob: str, load: Callable[[str], Bulk]) -> TaskBatch:

@@ -11,7 +11,15 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel import units
-from carousel.core.catalog import deliveries, editions, failure_groups, history, notes, outputs
+from carousel.core.catalog import (
+    deliveries,
+    editions,
+    failure_groups,
+    history,
+    mentions,
+    notes,
+    outputs,
+)
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch, extended
 from carousel.core.catalog.campaign import (
@@ -138,7 +146,7 @@ class Catalog:
             self.before_apply(record, touched)
         for number in touched:
             self.sealing.unseal(self.campaigns[number])
-        recounted = r.tasks_of(record) if self.sealing.follows(touched) else ()
+        recounted = mentions.tasks_of(record) if self.sealing.follows(touched) else ()
         for number, tasks in recounted:
             self.sealing.recount(self.campaigns[number], tasks, -1)
         unclaimed = self._appliers[type(record)](record)

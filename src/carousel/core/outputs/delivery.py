@@ -12,6 +12,7 @@ A `Lookout` looks for its files before anything is removed on the strength of th
 import shlex
 from collections.abc import Callable, Iterable, Iterator
 
+from carousel.core.catalog import mentions
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag
@@ -143,7 +144,7 @@ class Deliveries:
                 if member.id in couriers:
                     self._stir(self._clerks[member.id])
         elif couriers:
-            for campaign, tasks in r.tasks_of(record):
+            for campaign, tasks in mentions.tasks_of(record):
                 if courier := couriers.get(campaign):
                     courier.changed(record, tasks)
                     self._clerks[campaign].changed(record)
