@@ -13,4 +13,8 @@ On 440128 the leader met an `OverflowError` after 1,024 such rounds.
 
 Seed 453107, with `--steps --with-raw`, then had a parent yield every 16 s to its own steps, which give up their claims with it. So "not itself" became one rule, `gains_if_it_yields`.
 
-**Tests.** The last three of `tests/trials/test_requests.py`, and `a_request_that_was_stuck_when_it_left_gets_its_whole_patience_when_it_returns`.
+**Tests.** The last three of `tests/trials/test_requests.py`, `a_request_that_was_stuck_when_it_left_gets_its_whole_patience_when_it_returns`, and `a_request_that_has_yielded_stays_away_while_the_others_errand_is_under_way`.
+
+**A test that pinned a coincidence.** The third cause was first tested only by seed 440128, which had to yield between 1 and 49 times. With [the look before a removal](../seen-before-removal.md) it fell from 14 to none.
+The two logs agree up to 98.0 s. There a drop comes 0.18 s later, since it now reads the ledger first. That draws from the trial's one random stream, so every later delay and fault differs, and no campaign yields. Every promise holds in both runs.
+The rule now has a test with no random delays, in which the request must yield exactly once, and return only when the other has all its files. With the old rule it is back in the same instant, and the test fails. The seed keeps its upper limit.

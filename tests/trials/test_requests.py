@@ -38,9 +38,11 @@ def test_a_request_never_yields_to_itself(monkeypatch):
     assert others and all(others)
 
 
-def test_a_request_that_has_yielded_stays_away_while_the_others_errand_is_under_way():
-    """If it is back at once, it yields 500 times, and its files are read ten times each."""
-    assert 0 < ProductionTrial(440128, requests=True).run()["Yielded"] < 50
+def test_a_request_does_not_yield_and_return_for_ever():
+    """Whether this seed yields at all turns on every random delay before. The rule itself is in
+    `tests/core/campaigns/test_yielding.py`, with no delays.
+    """
+    assert ProductionTrial(440128, requests=True).run()["Yielded"] < 50
 
 
 def test_a_parent_does_not_yield_to_its_own_steps():
