@@ -12,7 +12,6 @@ from tests.support.expected_failures import known
 
 OCTAL = "printf 'echo $((08))\\necho\\n' > s; "
 LOOP = "while read -r run; do :; done < absent"
-# As ROOT's prompt does.
 CATCHES_CRASH = """
 #include <setjmp.h>
 #include <signal.h>
@@ -20,6 +19,7 @@ sigjmp_buf prompt;
 void back(int number) { siglongjmp(prompt, 1); }
 int main(void) { signal(SIGSEGV, back); if (!sigsetjmp(prompt, 1)) *(volatile int *)8 = 1; }
 """
+needs_tcsh = pytest.mark.skipif(not shutil.which("tcsh"), reason="tcsh is not installed")
 needs_old_bash = pytest.mark.skipif("OLD_BASH" not in os.environ, reason="set OLD_BASH to a 4.4")
 
 
@@ -60,13 +60,20 @@ async def test_a_script_stops_at_any_failure(bench, lines):
     assert not await commits(bench, lines)
 
 
-@pytest.mark.skipif(not shutil.which("tcsh"), reason="tcsh is not installed")
-@known("tcsh hands that status to its script")
-async def test_a_failed_stage_of_tcsh_fails_the_attempt(bench):
-    assert not await commits(bench, "tcsh -fc 'cat absent | sort; echo done'")
+@needs_tcsh
+@known("sound scripts of tcsh look the same")
+@pytest.mark.parametrize("lines", ["cat absent | sort; echo done", "cat absent & wait"])
+async def test_a_failed_stage_of_tcsh_fails_the_attempt(bench, lines):
+    assert not await commits(bench, f"tcsh -fc '{lines}'")
 
 
-@known("Java handles such faults as a matter of course")
+@needs_tcsh
+@pytest.mark.parametrize("lines", ["cat {input} optional | sort; echo", "cat absent | cat || echo"])
+async def test_a_sound_script_of_tcsh_that_looks_the_same_commits(bench, lines):
+    assert await commits(bench, f"tcsh -fc '{lines}'")
+
+
+@known("a program that probes its memory does the same")
 async def test_a_program_that_catches_its_own_crash_fails_the_attempt(bench, tmp_path):
     build = "gcc", "-x", "c", "-", "-o", tmp_path / "prompt"
     subprocess.run(build, input=CATCHES_CRASH, text=True, check=True)

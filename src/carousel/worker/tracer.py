@@ -44,6 +44,7 @@ from signal import (
 
 from carousel.worker import cuts, proc, ptrace, resuming, seccomp, watching
 from carousel.worker.roles import Process
+from carousel.worker.root_prompt import RootCrashes
 from carousel.worker.seccomp import ALLOW, CALLS, NAMINGS, TRACE
 from carousel.worker.verdict import End, Stopper
 from carousel.worker.writes import Files
@@ -153,6 +154,7 @@ class Tracer:
         self._put_off: dict[int, list[int]] = {}  # by thread: one whose path cannot be read yet
         self._resumer, self._cuts = resuming.Resumer(), cuts.Cuts()
         self._installer = watching.Installer()
+        self._root_crashes = RootCrashes()
         self._busy_until: dict[int, float] = {}  # by thread
         self._was_suspended = False  # from outside
         self._resumed_at = 0.0  # after its last STOP. It is infinite until then
@@ -161,6 +163,7 @@ class Tracer:
         """Look at a stopped thread, and let it go on as if nobody had."""
         event, number = status >> 8, status & 0xFF
         new, waits = thread not in self._live, False
+        has_signal = not (self._root_crashes.has_stepped(thread, status) or event)
         if new:
             self._born(thread)
             self._early.add(thread)
@@ -185,14 +188,16 @@ class Tracer:
                 self._installer.at_call(thread)
             elif number == RETURNED:
                 self._at_call(thread)
-            elif not event:
+            elif has_signal:
                 self._takes(thread, *_sent(ptrace.ask(ptrace.GETSIGINFO, thread, SIGINFO_BYTES)))
         steps = waits or self.stops_at_each_call or thread in self._stepped or thread in self._asked
         is_followed = any(x.follows(thread) for x in (self._cuts, self._resumer, self._installer))
         onward = ptrace.SYSCALL if steps or is_followed else ptrace.CONT
         if event == EVENT_STOP and number != SIGTRAP:
             onward = ptrace.LISTEN
-        ptrace.order(onward, thread, 0 if event or number == RETURNED else number)
+        elif self._root_crashes.follows(thread):
+            onward = ptrace.SINGLESTEP
+        ptrace.order(onward, thread, number if has_signal and number != RETURNED else 0)
 
     def stop_at_each_call(self, is_wanted: bool) -> None:
         """Have every thread stop before and after each of its system calls, or no longer."""
@@ -219,7 +224,7 @@ class Tracer:
         with contextlib.suppress(OSError):
             if (fields := proc.Status(thread)).process == thread:
                 self._look_for_pending(fields)
-                if status:
+                if status := status or self._root_crashes.status(thread):
                     end = End(fields.name, status, stopped_by=self._stopper(fields, status))
                     self._process(thread).failed(end, fields)
                 if thread in self._live:
@@ -305,6 +310,7 @@ class Tracer:
         self._put_off.pop(thread, None)
         self._cuts.forget(thread)
         self._installer.forget(thread)
+        self._root_crashes.forget(thread)
         self._calls.pop(thread, None)
         if process := self._processes.get(thread):
             process.ended()
@@ -501,7 +507,8 @@ class Tracer:
     def _gets(self, thread: int, number: int, code: int, sender: int) -> None:
         from_process = code in (SI_USER, SI_QUEUE, SI_TKILL)
         if not from_process and (code != SI_KERNEL or number not in (SIGHUP, SIGXCPU)):
-            return  # a timer or a fault, which matters only if the process dies of it
+            # A timer or a fault otherwise matters only if the process dies of it.
+            return self._root_crashes.gets(thread, number)
         process = (fields := proc.Status(thread)).process
         due = from_process and self._was_due(process, number)
         ids = fields.ids(b"NStgid") or [process]

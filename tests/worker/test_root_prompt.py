@@ -1,0 +1,64 @@
+"""A crash that ROOT's prompt catches fails the attempt. Faults that others handle do not."""
+
+import subprocess
+
+import pytest
+
+from carousel.protocol.shell import SCRIPT
+
+# A library that goes back to its caller after a fault, as ROOT's does to the prompt.
+LIBRARY = """
+#include <setjmp.h>
+#include <signal.h>
+static sigjmp_buf prompt;
+static void back(int number) { siglongjmp(prompt, 1); }
+void *run(void *nothing) {
+    signal(SIGSEGV, back);
+    if (!sigsetjmp(prompt, 1)) *(volatile int *)8 = 1;
+    return 0;
+}
+"""
+PROGRAM = """
+#include <pthread.h>
+void *run(void *);
+int main(int count, char **words) {
+    pthread_t thread;
+    for (char *step = words[1]; *step; step++) {
+        if (*step == 't') pthread_create(&thread, 0, run, 0), pthread_join(thread, 0);
+        else if (*step == 'x') return 129;
+        else run(0);
+    }
+}
+"""
+
+
+@pytest.fixture
+def build(tmp_path):
+    def build(program="root.exe", library="libCore.so.6.40"):
+        gcc = "gcc", "-pthread", "-x", "c", "-", "-x", "none", "-o"
+        library, program = tmp_path / library, tmp_path / program
+        subprocess.run([*gcc, library, "-shared", "-fPIC"], input=LIBRARY, text=True, check=True)
+        subprocess.run([*gcc, program, library], input=PROGRAM, text=True, check=True)
+        return program
+
+    return build
+
+
+@pytest.mark.parametrize("lines", ["ROOT s", "ROOT t", "ROOT sss; echo", "ROOT s | cat"])
+async def test_a_crash_that_roots_prompt_catches_fails_the_attempt(bench, build, lines):
+    why = await bench.fail(SCRIPT, f"echo; {lines.replace('ROOT', str(build()))}", ">", "x")
+    assert why.outcome == "failed" and why.cause.startswith("a process got signal 11")
+    assert '"root.exe:SEGV"]' in why.log_tail
+
+
+async def test_the_line_that_the_failure_prints_excuses_it(bench, build):
+    assert await bench.run(SCRIPT, f"{build()} s; echo", ">", "x", may_fail=["root.exe:SEGV"])
+
+
+async def test_a_status_that_tells_of_the_crash_is_still_the_scripts_affair(bench, build):
+    assert await bench.run(SCRIPT, f"{build()} sx || echo", ">", "x")
+
+
+@pytest.mark.parametrize("names", [{"library": "libjvm.so"}, {"program": "probe"}])
+async def test_faults_that_others_handle_are_no_crash(bench, build, names):
+    assert await bench.run(SCRIPT, f"{build(**names)} stst; echo", ">", "x")
