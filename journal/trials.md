@@ -137,3 +137,11 @@ The gate's model has no seeds. `python -m bench.consensus model` found no violat
 | coordinators, witnesses, generations | 3, 4, 1 | 3, 3, 1 with two entries | 3, 1, 2 | 3, 2, 2 | 3, 3, 2 | 1, 3, 3 | 5, 3, 1 | 3, 6, 1 with a rack of two |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | states | 759 | 1,484 | 3,304 | 9,037 | 72,195 | 203,256 | 592 | 35,682 |
+
+## The slowest trial in CI
+Seeds 0 to 4 of the productions took 135 s on an idle machine, against the 300 s that every test gets. On a crowded machine that is a failure which says nothing about the product.
+Seed 3 alone takes 111 s. The first guess was that the leader spins, since it takes 22,205 steps for 108 runs. It does not. A straggler holds the site's one slot for about an hour, so the trial lasts 9,500 s,
+and with a trial's short durations the leader makes a round every 0.6 s for 17 campaigns. That is two thirds of the time. The other third is the forecast, which each of 184 audits asks for.
+
+Fewer audits or rounds would check less and change every seed, and a test for each seed would save only a fifth. So the trials now get 1,200 s.
+What they judge is unchanged: a standstill and a livelock are still found by `PATIENCE_S` and `MAX_TURNS`, in virtual time.
