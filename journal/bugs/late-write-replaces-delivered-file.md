@@ -27,4 +27,5 @@ A fixed name had been rejected, since a late upload could cut such a draft. But 
 **Test.** `test_a_late_move_at_a_redirector_leaves_the_delivered_file_alone`. As an expected failure it wrote the rival's file straight to the disk, which no fix could pass. The rival is now a real delivery.
 
 **Cost.** A move and a removal for each file, and by default `cmsd` takes 5 s for each name that it lacks. If two holders oust each other, the output is tried again.
+That was staged at a real XRootD, over both protocols: both moves raise, no file or draft is left, and the next try delivers.
 Only the nodes that an order names are ousted: the holders, and those that lost a copy. One that has handed its copy over in a drain is not.

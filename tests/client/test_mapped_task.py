@@ -15,7 +15,7 @@ import pytest
 from carousel.client import mapped_task
 from tests.support.expected_failures import known
 
-CUT, lock = 100, threading.Lock()
+CUT, lock, table = 100, threading.Lock(), bytes(30_000_000)
 
 
 @pytest.fixture
@@ -100,6 +100,12 @@ def test_a_global_that_only_a_query_names_is_sent_unless_a_local_hides_it(mapped
         return [Frame().query("@CUT") for _ in "a"], Frame().query("@lock")
 
     assert mapped(select) == ([100], 1)
+
+
+@pytest.mark.parametrize("name", ["lock", "table"])
+def test_a_global_that_a_text_only_seems_to_query_does_not_stop_the_map(mapped, name):
+    text = f"""lambda: ("@param @{name}", "@CUT", eval("CUT"))[-1]"""
+    assert mapped(function := eval(text)) == 100 and len(mapped_task.pack(function)) < 10_000
 
 
 def test_a_class_may_have_a_cached_property(mapped):

@@ -381,6 +381,7 @@ async def test_those_ways_work_as_ever(bench, tmp_path):
     [
         "trap : ERR; f() { trap 'rm t' RETURN; touch t; }; f",
         "eval :; source() { :; }; source absent",
+        ": a\\ #b; set +e; false",
         "activate; false || true; if false; then :; fi; eval 'false; :' || true",
         "f() { false; false; }; tolerate f",
         "set +e; false",

@@ -22,6 +22,7 @@ from cloudpickle.cloudpickle import _make_function, _make_skeleton_class, _make_
 
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
+MOST_QUERIED_BYTES = 10_000_000  # half of what a campaign may send
 _CACHED = type(functools.lru_cache(int))
 _PARTS: dict[int, Any] = {}  # the sent functions and classes, by their places in the pickle
 
@@ -37,6 +38,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Also sends a function that has `functools.cache` and cannot be imported, with no cache.
     A class keeps its slots, and the members of an enumeration their attributes.
     """
+
+    follows_queries = True
 
     def reducer_override(self, value: Any) -> Any:
         if type(value) is _CACHED and _cannot_be_imported(value):
@@ -54,10 +57,27 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             reduced[2][1].update({it.name: _attributes(it) for it in value})
         elif maker is _make_skeleton_class and _takes_slots(value):
             reduced[1][3]["__slots__"] = value.__slots__
-        elif maker is _make_function:
+        elif maker is _make_function and self.follows_queries:
             for name in sorted(_queried(value.__code__) & value.__globals__.keys()):
-                reduced[2][1]["__globals__"][name] = value.__globals__[name]
+                if _is_easy_to_send(named := value.__globals__[name]):
+                    reduced[2][1]["__globals__"][name] = named
         return reduced
+
+
+class _SmallFile(io.BytesIO):
+    def write(self, data: Any) -> int:
+        if self.tell() + memoryview(data).nbytes > MOST_QUERIED_BYTES:
+            raise OverflowError
+        return super().write(data)
+
+
+def _is_easy_to_send(value: Any) -> bool:
+    """A text may only seem to name it, so it must not get the map refused."""
+    (pickler := _Pickler(_SmallFile())).follows_queries = False
+    with contextlib.suppress(Exception):
+        pickler.dump(value)
+        return True
+    return False
 
 
 def _queried(code: CodeType) -> set[str]:

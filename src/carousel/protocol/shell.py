@@ -61,7 +61,7 @@ _EVALUATES = re.compile(r"\beval\s")
 _BYPASSES_ALIAS = re.compile(r"""(?:[\\'"]|\b(?:builtin|command)\s+)eval\s""")
 _QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*+"|(?<!\S)#[^\n]*""", re.DOTALL)
 # Only those that cannot be the end of a quoted text, with code after it.
-_COMMENT = re.compile(r"""^[ \t]*#[^;&|\n]*$|(?<!\S)#[^'"`}\n]{0,400}$""", re.MULTILINE)
+_COMMENT = re.compile(r"""(?m)^[ \t]*#[^;&|\n]*$|(?<!\S)(?<!\\\s)#[^'"`}\n]{0,400}$""")
 # The rest are for lines without what is quoted.
 _TRAPS_STEPS = re.compile(r"\btrap\s[^;\n]{0,200}\s(?:RETURN|DEBUG)\b")
 _PLAIN_SET = re.compile(_AT_COMMAND + r"(set\s[^;&|\n]*)")
