@@ -5,9 +5,11 @@ import time
 from pathlib import Path
 
 import pytest
+from typer.testing import CliRunner
 
 from carousel import streams
-from carousel.cli import views
+from carousel.cli import main, views
+from carousel.client import fetching
 from carousel.errors import BadInput, Unavailable
 from carousel.storage.client import StorageClient
 from tests.support import live_fetches
@@ -83,6 +85,24 @@ def test_outputs_deleted_before_do_not_stop_a_fetch_from_deleting_others(carouse
     carousel("outputs", "again", "--fetch", tmp_path, "--delete", "--yes", status=1)
     assert tree(tmp_path) == {"0/out": "1\n"}
     assert set(carousel.client.manifest("again")["output"].to_pylist()) == {"deleted"}
+
+
+def test_a_delivered_output_whose_nodes_are_away_stops_the_delete(carousel, tmp_path, monkeypatch):
+    """The nodes are back by the end of the fetch."""
+
+    def while_away(manifest):
+        for row in rows_of(manifest):
+            yield row | {"output": "delivered", "nodes": []} if row["task"] == "0" else row
+
+    command, keys = ["sh", "-c", 'echo 1 > "$0/out"', "{output}"], {"url": str(tmp_path / "out")}
+    carousel("submit", carousel.campaign("away", command, RAW, destination=keys), "--wait")
+    rows_of = fetching.rows_of
+    monkeypatch.setattr(fetching, "rows_of", while_away)
+    cluster = {"CAROUSEL_CLUSTER": str(carousel.folder / "cluster")}
+    words = ["outputs", "away", "--fetch", str(tmp_path / "got"), "--delete", "--yes"]
+    ran = CliRunner().invoke(main.build(), words, env=cluster, catch_exceptions=False)
+    assert "deleted" not in carousel.client.manifest("away")["output"].to_pylist()
+    assert ran.exit_code == 1 and "task 0: no node in reach" in ran.output
 
 
 async def test_a_node_that_has_not_answered_is_asked_last(site, monkeypatch):

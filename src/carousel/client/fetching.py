@@ -239,11 +239,13 @@ class Fetch:
             elif not self._overwrite:
                 raise _in_the_way(path)
         if there < len(paths):
-            if row["output"] in ("dropped", "deleted", "delivered"):
+            if row["output"] in ("dropped", "deleted"):
                 self._result.failed += 1
                 self._result.dropped += row["delivered"]
                 self._result.deleted += not row["delivered"]
                 return
+            if row["output"] == "delivered":
+                raise Unavailable("no node in reach has its output, which has been delivered")
             if row["output"] == "out_of_reach":
                 raise Unavailable("no node in reach has its output, which is not known to be lost")
             await storage.save_output(
