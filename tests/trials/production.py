@@ -80,8 +80,7 @@ class Lineages(Checker):
         self.peak_bytes: Counter[str] = Counter()  # of each campaign's outputs that are kept
         self._read: dict[int, list[OutputPart]] = {}  # by attempt
         self._intermediate: dict[str, bool] = {}
-        self._delivered: set[int] = set()  # attempts, as the log has them now
-        self._stranded: set[int] = set()  # attempts that were owed to a destination as it went
+        self._stranded: set[int] = set()  # attempts whose destination went, until another has them
         self._discards: dict[str, bool] = {}
         self._cut: set[int] = set()  # steps in which some group has outgrown its limits
         self._paced: set[str] = set()  # at any time, so that groups may have been cut for room
@@ -117,18 +116,12 @@ class Lineages(Checker):
             self._yielded -= tasks
 
     def _note_deliveries(self, record: r.Record) -> None:
-        def attempts(of: r.OutputsFlagged | r.DeliveriesUndone) -> set[int]:
-            winners = self.books.accounts[of.campaign].winners
-            return {winners[task] for task in r.unpack(of.tasks).tolist()}
-
         match record:
             case r.OutputsFlagged() if record.flags & TaskFlag.DELIVERED:
-                self._delivered |= attempts(record)
-            case r.DeliveriesUndone():
-                self._delivered -= attempts(record)
-            case r.DestinationChanged(destination=None):
                 winners = self.books.accounts[record.campaign].winners
-                self._stranded |= set(winners.values()) - self._delivered
+                self._stranded -= {winners[task] for task in r.unpack(record.tasks).tolist()}
+            case r.DestinationChanged(destination=None):
+                self._stranded.update(self.books.accounts[record.campaign].winners.values())
 
     def _check_steps_keep_up(self, account: Account, task: int, attempt: int) -> None:
         """A step's task that follows this one has its claims, unless it can have none."""
@@ -291,6 +284,8 @@ class Lineages(Checker):
             self.dispensable.add(attempt := account.winners[task])
             if account.states[task] != TaskState.COMMITTED:
                 continue
+            stranded = as_intermediate and attempt in self._stranded
+            require(not stranded, "removed with no destination", f"attempt {attempt}")
             read = False
             for step, reading in self.steps_on(root):
                 states = self._readers(step, self.key(account, task))
@@ -353,7 +348,7 @@ class Lineages(Checker):
                 done = {TaskState.COMMITTED} in states and TaskState.DEFERRED not in set.union(
                     *states
                 )
-                done &= attempt in self._delivered or attempt not in self._stranded
+                done &= attempt not in self._stranded
                 if done and self._may_go_whole(root, key, attempt) and self.holders(attempt):
                     return True
         return False

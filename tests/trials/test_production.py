@@ -210,3 +210,24 @@ def test_but_not_once_they_are_delivered_after_all(monkeypatch):
     monkeypatch.setattr(retention, "_retained", free_unless_ever_kept)
     with pytest.raises(Violation, match="intermediates kept"):
         with_stranded_outputs(anew).run()
+
+
+def test_delivered_outputs_must_stay_too_if_their_destination_is_removed(monkeypatch):
+    def run():
+        trial = ProductionTrial(12, ["delivered", "split"], [], redos=False)
+        name, change = trial.site.campaigns[0].spec.name, DestinationChange(remove=True)
+        remove = partial(
+            trial.owners.command, trial.council, Amend(campaign=name, destination=change)
+        )
+        trial.clock.at(trial.site.span_s / 10, remove)
+        return trial.run()
+
+    def free_if_delivered(catalog, member, rows, *more, rule=retention.may_go_unasked, **named):
+        free = retention.against_command(catalog, member, rows, False).free
+        delivered = retention.flagged(member, rows, TaskFlag.DELIVERED)
+        return rule(catalog, member, rows, *more, **named) | (free & delivered)
+
+    assert run()["deliveries"]
+    monkeypatch.setattr("carousel.core.steps.turnover.may_go_unasked", free_if_delivered)
+    with pytest.raises(Violation, match="removed with no destination"):
+        run()

@@ -211,6 +211,19 @@ def test_a_folder_that_was_copied_without_its_mark_can_be_collected(carousel):
     assert list(tree(folder).values()) == [b"2\n"] * FILES
 
 
+def test_unreplaced_collects_outputs_whose_successors_were_moved_on(carousel):
+    folder = carousel.folder / "moved-on"
+    run(carousel, "moved-on", "echo 1 > out", folder, path="{output_id}", drop=True)
+    redo(carousel, "moved-on", "echo 2 > out")
+    carousel("wait", "moved-on")
+    for path in [path for path, data in tree(folder).items() if data == b"2\n"]:
+        (folder / path).unlink()
+    carousel("collect", "moved-on", "--yes", status=1)
+    assert list(tree(folder).values()) == [b"1\n"] * FILES
+    carousel("collect", "moved-on", "--unreplaced", "--yes")
+    assert not tree(folder)
+
+
 def test_a_collect_that_a_replacement_stops_says_so_and_can_be_given_again(carousel):
     folder = carousel.folder / "stopped"
     run(carousel, "stopped", "echo 1 > out", folder, path="{output_id}", drop=True)
