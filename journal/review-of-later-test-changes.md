@@ -62,3 +62,28 @@ The old bound is now held under the old allowance, and the new test also has a l
 **`test_awaited.py` lost a scene.** In fe21a8c4 a crowd of requests with four files each got six. With four, no request now waits behind another's half-read tasks, so none was advised `suspend`, and the test failed for lack of its case.
 With six, five are, so the new scene was needed. But the 75 requests of the old one still wait, and nobody checked their advice. That scene is back beside the new one.
 The file's other changes add tests, turn an expected failure into a stricter test, and put the file in the way at its task's real name.
+
+## The tests changed with the look before a removal
+
+A third model, which had written none of them, read the older tests' changes in 3752c462, e57816fd, 104f7612, bcc7a3f0, 3ea444cd and 583b297e against the product's.
+
+| Check | What had gone | Now |
+| --- | --- | --- |
+| "Intermediates kept" | The judge had the rule from before 583b297e. With a destination removed early, it failed the product for keeping delivered outputs, and it would have passed their removal | It demands that they stay until they are delivered again. A planted removal is caught |
+| `test_folder.py`, a `collect` that a replacement stops | It was the only test of `collect --unreplaced` on real processes, and lost that step | A test of its own has it |
+| `test_grid.py`, a late move at a redirector | The expected failure had any rival, and the passing test only one whose order names the late node. After a drain none did, and no known issue said so | [A bug, now fixed](bugs/drained-holders-late-move-replaces-file.md) |
+| `test_lookout.py` | Where successors are lost, it counts tombstones, and no longer the outputs that the command names | It stays so. Tombstones are the stronger evidence, but the command's own count is now too high there, as [the costs](seen-before-removal.md#cost) say |
+
+These are as strict as before:
+
+- Dead folders in `test_lookout.py` now lose their files. Before, only their marks changed, and a whole copy of a folder is no reason to keep anything. `test_a_collect_goes_on_at_a_copy_of_its_folder` has that scene.
+- `Destinations._seen` counts only the outputs that an order asked for, where it counted all at the place. Its planted bug is still "dropped unseen".
+- `Looking` answers that every file is there, which is the harder case for tests that demand that copies stay.
+- In `test_folder_doubts.py`, a share behind a link now has a real link. The empty folders that may not be made moved under `{task}`, since no others are made.
+- The worker's bench waits 30 s for a warden, not 5, and demands the same empty scratch. `OWN_STATUS` reads the same process's count against the same limit.
+- Two tests of the gateway set `CARTRIDGE_FRACTION` to 1 so that one cartridge can fill the limit. Their assertions are the same.
+
+Two later changes were read too:
+
+- **Seed 440128** no longer has to yield, so it may test nothing. The directed test that took over fails with the rule from before be317d83, which was run again.
+- **Trials get 1,200 s of the clock, not 300.** No seed, fault or limit in virtual time has changed. A change that makes a trial up to four times slower is no longer noticed there.

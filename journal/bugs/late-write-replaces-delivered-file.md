@@ -28,4 +28,4 @@ A fixed name had been rejected, since a late upload could cut such a draft. But 
 
 **Cost.** A move and a removal for each file, and by default `cmsd` takes 5 s for each name that it lacks. If two holders oust each other, the output is tried again.
 That was staged at a real XRootD, over both protocols: both moves raise, no file or draft is left, and the next try delivers.
-Only the nodes that an order names are ousted: the holders, and those that lost a copy. One that has handed its copy over in a drain is not.
+Only the nodes that an order names are ousted: the holders, and [those that have been](drained-holders-late-move-replaces-file.md).

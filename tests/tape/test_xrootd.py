@@ -23,6 +23,7 @@ from carousel.tape import scan, xrootd
 from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
 from carousel.tape.xrootd import XrootdAdapter
 from tests.support import site_jobs, xrootd_tape
+from tests.support.expected_failures import known, need
 from tests.support.sites import PATIENCE_S, eventually, make_site, until
 
 pytestmark = pytest.mark.skipif(
@@ -42,7 +43,7 @@ xrootd.chksum adler32
 ofs.preplib libXrdOfsPrepGPI.so -admit all -maxfiles 1024 -maxreq 64 -maxresp 1m -run {site}/prepare
 """
 PREPARE, CANCEL = (3021).to_bytes(2), 1  # the code of that request, and one of its options
-ERROR, SERVER_ERROR, OVERLOADED = 4003, 3012, 3024  # a kind of answer, and two of its codes
+ERROR, DENIED, SERVER_ERROR, OVERLOADED = 4003, 3010, 3012, 3024  # a kind of answer, and its codes
 
 
 def config_for(port, **keys):
@@ -264,7 +265,9 @@ async def test_a_redirected_release_is_not_sent_again(site, port, tmp_path_facto
 
 
 @pytest.mark.parametrize("hops", [0, 1, 2])
-@pytest.mark.parametrize(("error", "outcome"), [(OVERLOADED, NotDone), (SERVER_ERROR, Refused)])
+@pytest.mark.parametrize(
+    ("error", "outcome"), [(OVERLOADED, NotDone), (SERVER_ERROR, Refused), (DENIED, Refused)]
+)
 async def test_an_error_behind_redirectors_is_no_lost_reply(
     site, port, tmp_path_factory, hops, error, outcome
 ):
@@ -302,6 +305,42 @@ async def test_a_reply_is_lost_though_the_redirector_has_gone_too(site, port, tm
             async with contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it:
                 with pytest.raises(ReplyLost):
                     await it.release("1", ["/raw/a"])
+
+
+@known("journal/bugs/return-to-a-redirector-is-unseen.md")
+async def test_a_reply_is_lost_though_the_redirector_then_answers_with_an_error(
+    site, port, tmp_path_factory
+):
+    asked = ["the redirector is sound until the server's link breaks"]
+    async with breaking_once(port, sent := [], before=asked.clear) as back:
+        with serving(tmp_path_factory.mktemp("m"), MANAGER % (free_port(), back)) as manager:
+            async with (
+                breaking_once(manager, asked, error=SERVER_ERROR) as front,
+                contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it,
+            ):
+                with pytest.raises((Refused, ReplyLost)) as failure:
+                    await it.release("1", ["/raw/a"])
+    need(sent == asked == [1])
+    assert failure.type is ReplyLost
+
+
+@known("journal/bugs/return-to-a-redirector-is-unseen.md")
+async def test_a_release_waits_if_the_redirector_goes_before_any_server_has_it(
+    site, port, tmp_path_factory, monkeypatch
+):
+    async def xrdfs(self, *words, run=XrootdAdapter._xrdfs, **how):
+        if how["redirects"]:
+            manager.close()
+        return await run(self, *words, **how)
+
+    monkeypatch.setattr(XrootdAdapter, "_xrdfs", xrdfs)
+    with contextlib.ExitStack() as manager:
+        settings = MANAGER % (free_port(), port)
+        front = manager.enter_context(serving(tmp_path_factory.mktemp("m"), settings))
+        async with contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it:
+            with pytest.raises((NotDone, ReplyLost)) as failure:
+                await it.release("1", ["/raw/a"])
+    assert failure.type is NotDone
 
 
 @pytest.mark.parametrize("call", ["stage", "release"])

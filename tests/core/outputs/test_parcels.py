@@ -1,10 +1,11 @@
-"""Paths with `{dataset}`, in virtual time."""
+"""Paths with `{dataset}`, and the holders that an order names, in virtual time."""
 
 import pytest
 
 from carousel.core.catalog.datasets import Datasets
+from carousel.core.outputs import parcels
 from carousel.protocol import commands as c
-from carousel.protocol.delivery import RemoveFiles
+from carousel.protocol.delivery import DeliverOutputs, RemoveFiles
 from tests.support.deliveries import Restorable
 
 
@@ -26,3 +27,15 @@ def test_collect_removes_the_delivered_paths_after_a_dataset_is_renamed(monkeypa
     site.wait(200)
     assert set(site.place.files.values()) == site.winners() == site.place.standing()
     assert site.status("reco").ending == "complete"
+
+
+def test_a_holder_that_has_handed_its_copy_over_is_still_named():
+    """Its move may be on its way, and at a redirector only those that are named are ousted."""
+    site = Restorable(settle=False)
+    site.holds = lambda order: isinstance(order, DeliverOutputs)
+    site.until(lambda: site.status("reco").committed == 4)
+    campaign, nodes = site.catalog.campaign("reco"), site.catalog.site.nodes
+    name = nodes[number := campaign.holder_at[0]].name
+    site.command(c.ChangeNode(node=name, verb="drain"))
+    site.until(lambda: number not in campaign.holders[0])
+    assert name in parcels.holders(site.catalog, campaign, 0)

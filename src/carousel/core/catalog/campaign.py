@@ -98,7 +98,7 @@ class Facts(msgspec.Struct, weakref=True):
     folder_mark: str = ""  # of its latest destination, if that is a folder that it has delivered to
     redoing: dict[int, Redo] = {}  # for each of `half_redone`: the redo that withdrew it, if known
     earlier_marks: dict[str, str] = {}  # by each place that it has delivered to; "" for no mark
-    # By node: the highest attempt whose output it has lost before that was delivered.
+    # By node: the highest attempt whose output it has lost or handed over before its delivery.
     lost_holders: dict[int, int] = {}
     redo_forgotten: bool = False  # of a root: from a restore that lost one, until OutputsAccepted
     withdrawn_bytes: int | None = None  # of the outputs of `half_redone`, once they are counted

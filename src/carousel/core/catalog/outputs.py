@@ -9,7 +9,6 @@ from carousel.core.catalog import history
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.files import parts_of
-from carousel.core.catalog.node import Node
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import Ints
 
@@ -55,28 +54,27 @@ def delete(campaign: Campaign, record: r.OutputsDeleted) -> None:
         )
 
 
-def move(campaign: Campaign, nodes: list[Node], record: r.OutputsMoved) -> None:
+def move(campaign: Campaign, record: r.OutputsMoved) -> None:
     tasks = r.unpack(record.tasks)
     holders = r.unpack(record.holders).reshape(-1, 2)
     if campaign.destinations:
-        _note_lost_holders(campaign, nodes, tasks, holders)
+        _note_lost_holders(campaign, tasks, holders)
     campaign.holders[tasks] = holders
     campaign.unmark_found(tasks)
     campaign.touch(tasks)
 
 
-def mark_gone(campaign: Campaign, nodes: list[Node], record: r.OutputsGone) -> None:
+def mark_gone(campaign: Campaign, record: r.OutputsGone) -> None:
     """Should a destroyed holder come back after all, its copies are found as spares."""
     nowhere = r.pack(np.full((len(tasks := r.unpack(record.tasks)), 2), NO_NODE))
-    move(campaign, nodes, r.OutputsMoved(record.at, record.campaign, record.tasks, nowhere))
+    move(campaign, r.OutputsMoved(record.at, record.campaign, record.tasks, nowhere))
     campaign.mark_gone(tasks)
 
 
-def _note_lost_holders(campaign: Campaign, nodes: list[Node], tasks: Ints, new: Ints) -> None:
-    """One that hands its copy over in good order can still clear its own drafts away."""
+def _note_lost_holders(campaign: Campaign, tasks: Ints, new: Ints) -> None:
+    """Even one that hands its copy over in good order may still have a write on its way."""
     old, noted = campaign.holders[tasks], campaign.facts.lost_holders
-    good = np.array([node.standing == "good" for node in nodes])
-    lost = (old != NO_NODE) & (old != new) & ((new == NO_NODE) | ~good[old])
+    lost = (old != NO_NODE) & (old != new)
     lost[campaign.flags[tasks] & np.uint8(TaskFlag.DELIVERED) > 0] = False
     nodes, attempts = old[lost], campaign.attempt[tasks[lost.nonzero()[0]]]
     for node in np.unique(nodes).tolist():

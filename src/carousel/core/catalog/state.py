@@ -109,13 +109,9 @@ class Catalog:
             r.SupersededCounted: self._superseded_counted,
             r.SequelOwed: lambda it: self.site.owe_sequel(it),
             r.WithdrawnCounted: self._withdrawn_counted,
-            r.OutputsMoved: lambda it: outputs.move(
-                self.campaigns[it.campaign], self.site.nodes, it
-            ),
+            r.OutputsMoved: lambda it: outputs.move(self.campaigns[it.campaign], it),
             r.InputsResized: lambda record: self.campaigns[record.campaign].resize(record),
-            r.OutputsGone: lambda it: outputs.mark_gone(
-                self.campaigns[it.campaign], self.site.nodes, it
-            ),
+            r.OutputsGone: lambda it: outputs.mark_gone(self.campaigns[it.campaign], it),
             **dict.fromkeys(deliveries.APPLIERS, self._delivery_changed),
             r.DestinationChanged: self._destination_changed,
             r.MountSeen: self._mount_seen,
