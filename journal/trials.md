@@ -143,5 +143,5 @@ Seeds 0 to 4 of the productions took 135 s on an idle machine, against the 300 s
 Seed 3 alone takes 111 s. The first guess was that the leader spins, since it takes 22,205 steps for 108 runs. It does not. A straggler holds the site's one slot for about an hour, so the trial lasts 9,500 s,
 and with a trial's short durations the leader makes a round every 0.6 s for 17 campaigns. That is two thirds of the time. The other third is the forecast, which each of 184 audits asks for.
 
-Fewer audits or rounds would check less and change every seed, and a test for each seed would save only a fifth. So the trials now get 1,200 s.
-What they judge is unchanged: a standstill and a livelock are still found by `PATIENCE_S` and `MAX_TURNS`, in virtual time.
+Fewer audits or rounds would check less and change every seed, and a test for each seed would save only a fifth. The trials were given 1,200 s for half an hour, and then their 300 s again: a fault test's limits are not to be raised.
+At a load of 130 on 32 cores six of them meet that limit, so the suite needs a machine to itself.

@@ -10,6 +10,7 @@ import pytest
 from aiohttp import web_app
 
 from carousel.config import Site
+from carousel.net import ports
 from tests.support.disks import Disks
 from tests.support.sites import make_site
 
@@ -21,18 +22,6 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 for _number in signal.SIGHUP, signal.SIGINT, signal.SIGQUIT:
     if signal.getsignal(_number) == signal.SIG_IGN:
         signal.signal(_number, signal.SIG_DFL)
-# A trial runs in virtual time, and has its own limits for a standstill and a livelock. The clock
-# only ends a call that never returns. The longest needs 135 s of a core that it has to itself.
-TRIAL_TIMEOUT_S = 1_200
-
-
-def _is_trial(item: pytest.Item) -> bool:
-    return item.path.parent.name == "trials"
-
-
-def pytest_itemcollected(item: pytest.Item) -> None:
-    if _is_trial(item):
-        item.add_marker(pytest.mark.timeout(TRIAL_TIMEOUT_S))
 
 
 @pytest.hookimpl(trylast=True)
@@ -42,7 +31,7 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     xdist gives each process an equal stretch of the list.
     """
     takers = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "0")) // 2
-    trials = list(filter(_is_trial, items)) if takers else []
+    trials = [item for item in items if item.path.parent.name == "trials"] if takers else []
     stretch = len(items) / max(takers, 1)
     for item in trials:
         items.remove(item)
@@ -67,6 +56,15 @@ def no_server_kept() -> Iterator[None]:
     """aiohttp caches its last 1,024 handlers, which keep stopped servers and their pipes."""
     yield
     web_app._cached_build_middleware.cache_clear()
+
+
+@pytest.fixture(autouse=True, scope="module")
+def no_ports_kept() -> Iterator[None]:
+    """Each cluster claims a block of ports for its process's life, and there are only 440."""
+    yield
+    ports._spare.clear()
+    while ports._claims:
+        ports._claims.pop().close()
 
 
 @pytest.fixture

@@ -663,6 +663,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [ended-campaigns-keep-their-seats](ended-campaigns-keep-their-seats.md) | Campaigns that ended with an abandoned task kept their seats |
 | [ended-sample-comes-back](ended-sample-comes-back.md) | An ended sample of a step came back to life during a redo |
 | [error-file-counts-as-cut](error-file-counts-as-cut.md) | A saved stderr counted as a cut output |
+| [escaped-space-hides-set](escaped-space-hides-set.md) | A script's own `set +e` did not hold after an escaped space and a `#` |
 | [eval-of-hook-loses-its-set-plus-e](eval-of-hook-loses-its-set-plus-e.md) | An evaluated hook lost its `set +e` |
 | [even-witnesses-serve-old-catalog](even-witnesses-serve-old-catalog.md) | With an even number of witnesses, coordinators on old disks served the old catalog |
 | [extra-line-in-queue-kills-pilots](extra-line-in-queue-kills-pilots.md) | A line in the queue's listing that was no job killed `carousel pilots` |
@@ -681,6 +682,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [failover-resolves-alerts](failover-resolves-alerts.md) | A change of leader ended Prometheus alerts whose causes stood |
 | [failure-before-and-commits](failure-before-and-commits.md) | A failure before `&&` does not end a script |
 | [failures-counts-tries-as-held-tasks](failures-counts-tries-as-held-tasks.md) | `failures` counted each try of a bad file as a held task |
+| [fetch-delete-takes-unfetched-outputs](fetch-delete-takes-unfetched-outputs.md) | `outputs --fetch --delete` deleted delivered outputs that it could not fetch |
 | [fetch-keeps-superseded-folders](fetch-keeps-superseded-folders.md) | `--fetch --overwrite` left a superseded output's empty folders |
 | [fetch-misses-lost-write-and-deletes](fetch-misses-lost-write-and-deletes.md) | `--fetch --delete` deleted outputs whose fetched files the disk had refused |
 | [fetch-takes-links-for-copies](fetch-takes-links-for-copies.md) | `--fetch --delete` into a tree of links copied nothing, and deleted |
@@ -774,6 +776,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [map-refuses-enum-with-unused-attribute](map-refuses-enum-with-unused-attribute.md) | `map` refused an enumeration whose members kept something that cannot be pickled |
 | [map-registers-subclasses-twice](map-registers-subclasses-twice.md) | A class that registers its subclasses saw a spare one in a map's task |
 | [map-results-lose-the-order-of-files](map-results-lose-the-order-of-files.md) | A map's results were not in the order of its list of files |
+| [map-sends-global-of-any-text](map-sends-global-of-any-text.md) | A map was refused for a global that its function did not use |
 | [map-shifts-results-of-an-array-of-files](map-shifts-results-of-an-array-of-files.md) | `map` gave one result too few for an array with a repeated name |
 | [map-tasks-share-a-class](map-tasks-share-a-class.md) | A map's tasks shared what they put on a notebook's class |
 | [map-tasks-share-class-state](map-tasks-share-class-state.md) | A `map`'s tasks shared the state of a class |
@@ -990,6 +993,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [stuck-library-keeps-files-with-second-copies](stuck-library-keeps-files-with-second-copies.md) | Files waited at a library that gave none, though another had them |
 | [submit-after-lost-answer-says-refused](submit-after-lost-answer-says-refused.md) | A `submit` or a `redo` was refused on its own next try, though it had acted |
 | [submit-confirms-a-guess-at-env](submit-confirms-a-guess-at-env.md) | A submission told whether a guess at another's hidden `env` was right |
+| [suite-fails-by-ports-and-page](suite-fails-by-ports-and-page.md) | The suite failed now and then, for ports and for a cell of the page |
 | [supplier-stays-in-old-pool](supplier-stays-in-old-pool.md) | `amend STEP --pools` did not reach `STEP.shared` |
 | [suspended-pilot-commits-cut-output](suspended-pilot-commits-cut-output.md) | A pilot that was suspended and resumed committed a cut output |
 | [suspended-step-loses-retried-output](suspended-step-loses-retried-output.md) | A suspended `with_raw` step lost the output of a task that was retried meanwhile |

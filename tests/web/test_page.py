@@ -164,8 +164,10 @@ def test_the_campaign_in_trouble_comes_first_and_fits_on_a_phone(browser, served
         open_page(browser, served)
         rows = browser.find_elements(By.CSS_SELECTOR, "#campaigns tr")
         assert [row.text.split()[0] for row in rows[:3]] == ["skim-99", "skim-98", "reco"]
-        for cell in rows[0].find_elements(By.TAG_NAME, "td"):
-            assert cell.rect["x"] + cell.rect["width"] <= 390 and cell.rect["y"] < 844
+        # Selenium's `rect` restyles a hidden cell, which the page's next redraw then replaces.
+        boxes = "return [...arguments[0].cells].map((cell) => cell.getBoundingClientRect())"
+        for box in browser.execute_script(boxes, rows[0]):
+            assert box["right"] <= 390 and box["top"] < 844
         assert browser.execute_script("return document.documentElement.scrollWidth") <= 390
     finally:
         browser.execute_cdp_cmd("Emulation.clearDeviceMetricsOverride", {})
