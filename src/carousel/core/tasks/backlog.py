@@ -194,6 +194,9 @@ class Backlog:
     def latest_retry_first(self) -> None:
         self.again.rotate()
 
+    def be_choosy(self, task: int, until: float) -> None:
+        self.choosy_until[task] = until
+
     def retry_anywhere(self, now: float, proven: Collection[str]) -> None:
         """The retries have waited long enough for another host. Those that are still choosy keep
         off the hosts that are not `proven`, if any is, and go behind the others.

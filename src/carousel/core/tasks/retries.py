@@ -65,7 +65,7 @@ class Retries:
             seconds = self._pause_s(run.queue, setbacks.count - FREE_SETBACKS - 1)
             self._pause(run, seconds, *setbacks.hosts, for_input=for_input)
             # Another setback would cost it at least this pause again.
-            run.queue.choosy_until[run.task] = self._context.now + 2 * seconds
+            run.queue.be_choosy(run.task, self._context.now + 2 * seconds)
         else:
             self._pause(run, 0, run.worker.host.name)
 
