@@ -7,6 +7,7 @@ import io
 import pickle
 import struct
 import sys
+import textwrap
 import threading
 from typing import Generic, NamedTuple, TypeVar
 
@@ -125,3 +126,71 @@ def test_a_function_may_dispatch_on_a_type(mapped):
         assert mapped(lambda: kind(1)) == "int"
     except (TypeError, pickle.PicklingError) as error:
         raise AssertionError from error
+
+
+def notebook(text):
+    """Give the function `f` of these cells."""
+    exec(text, names := {"__name__": "__main__"})
+    return names["f"]
+
+
+def test_a_class_has_its_attributes_in_their_order_and_those_that_it_repeats(mapped):
+    class Base:
+        adc = "B"
+
+    class Header(Base):
+        run, event, adc = "H", "I", "B"
+
+    assert mapped(lambda: [x for x in vars(Header) if x[0] != "_"]) == ["run", "event", "adc"]
+
+
+def test_a_dataclass_has_only_its_own_defaults(mapped):
+    @dataclasses.dataclass
+    class Config:
+        run: int
+        cut: int = 100
+        masked: list = dataclasses.field(default_factory=list)
+
+    def look():
+        tight = dataclasses.make_dataclass("Tight", [("extra", int, 1)], bases=(Config,))
+        return dataclasses.fields(Config)[0].default is dataclasses.MISSING, vars(tight(1))
+
+    assert mapped(look) == look()
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        "f = lambda: [kind.__name__ for kind in Cut.__subclasses__()]",
+        "f = lambda: Odd and [kind.__name__ for kind in Cut.__subclasses__()]",
+        "Cut.all = classmethod(lambda cls: [x.__name__ for x in cls.__subclasses__()])\n"
+        "f = lambda: Odd and Cut.all()",
+        "f = lambda: globals().get('HI', 0)",
+        "def f():\n class Local: hi = HI\n return Local.hi",
+        "f = lambda: [query(text) for text in ['@HI', '@LO', '@HI']]",
+        "f = lambda text='@HI', *, other='@LO': (Frame().query(text), Frame().query(other))",
+        "def f():\n cuts = {'a': '@HI'}\n return [Frame().query(x) for x in cuts.values()]",
+        pytest.param(
+            "f = lambda: [it for name, it in globals().items() if name.isupper()]",
+            marks=known("journal/bugs/map-drops-subclasses.md"),
+        ),
+        pytest.param(
+            "def f():\n try: return eval('2 * HI')\n except NameError: return None",
+            marks=known("journal/bugs/map-omits-global-of-listed-query.md"),
+        ),
+    ],
+)
+def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
+    start = """
+        import ctypes, sys
+        class Raw(ctypes.Structure): _fields_ = [("run", ctypes.c_int)]
+        HI, LO = 100, 20
+        class Cut: pass
+        class High(Cut): pass
+        class Odd(Cut): pass
+        class Frame:
+            def query(self, text): return sys._getframe(1).f_globals[text[1:]]
+        query = Frame().query
+        """
+    function = notebook(textwrap.dedent(start) + cells)
+    assert mapped(function) == function()

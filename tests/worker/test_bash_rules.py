@@ -52,6 +52,7 @@ def old_env(tmp_path):
         "main() { zcat {input}; echo; }; main || exit 1",
         "echo 'trap : E'RR'; f() { set +'e'; }' > s; source ./s; f; zcat {input}",
         "echo 'f() { set +'e'; }; g() { false; :; }' > s; source ./s; f; g",
+        "echo 'f() { set +'e'; }' > s; source ./s; f; zcat {input} # it's no set +e",
         OCTAL + "source ./s",
         OCTAL + 'eval "$(cat s)"',
     ],

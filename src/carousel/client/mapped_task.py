@@ -4,7 +4,10 @@ It runs under the task's own Python, and so imports nothing of Tape Carousel.
 """
 
 import contextlib
+import dataclasses
+import dis
 import functools
+import inspect
 import io
 import pickle
 import re
@@ -22,8 +25,9 @@ from cloudpickle.cloudpickle import _make_function, _make_skeleton_class, _make_
 
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
-MOST_QUERIED_BYTES = 10_000_000  # half of what a campaign may send
+MOST_UNNAMED_BYTES = 10_000_000  # half of what a campaign may send
 _CACHED = type(functools.lru_cache(int))
+_MARKERS = {id(getattr(dataclasses, name)): name for name in ("MISSING", "KW_ONLY")}
 _PARTS: dict[int, Any] = {}  # the sent functions and classes, by their places in the pickle
 
 
@@ -36,12 +40,14 @@ def _cannot_be_imported(value: Any) -> bool:
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Also sends a function that has `functools.cache` and cannot be imported, with no cache.
-    A class keeps its slots, and the members of an enumeration their attributes.
+    A class keeps its slots and its order, and the members of an enumeration their attributes.
     """
 
-    follows_queries = True
+    sends_unnamed = True
 
     def reducer_override(self, value: Any) -> Any:
+        if id(value) in _MARKERS:  # which are compared by identity
+            return getattr, (dataclasses, _MARKERS[id(value)])
         if type(value) is _CACHED and _cannot_be_imported(value):
             parts = value.__wrapped__, value.cache_parameters()
             own = {name: it for name, it in vars(value).items() if name != "cache_parameters"}
@@ -55,37 +61,81 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             for name in value.__members__:
                 reduced[2][0].pop(name, None)
             reduced[2][1].update({it.name: _attributes(it) for it in value})
-        elif maker is _make_skeleton_class and _takes_slots(value):
-            reduced[1][3]["__slots__"] = value.__slots__
-        elif maker is _make_function and self.follows_queries:
-            for name in sorted(_queried(value.__code__) & value.__globals__.keys()):
-                if _is_easy_to_send(named := value.__globals__[name]):
-                    reduced[2][1]["__globals__"][name] = named
+        elif maker is _make_skeleton_class:
+            _restore_body(value, reduced[2][0])
+            if _takes_slots(value):
+                reduced[1][3]["__slots__"] = value.__slots__
+        elif maker is _make_function and self.sends_unnamed:
+            reduced[2][1]["__globals__"] = _unnamed_globals(value) | reduced[2][1]["__globals__"]
         return reduced
 
 
 class _SmallFile(io.BytesIO):
     def write(self, data: Any) -> int:
-        if self.tell() + memoryview(data).nbytes > MOST_QUERIED_BYTES:
+        if self.tell() + memoryview(data).nbytes > MOST_UNNAMED_BYTES:
             raise OverflowError
         return super().write(data)
 
 
 def _is_easy_to_send(value: Any) -> bool:
     """A text may only seem to name it, so it must not get the map refused."""
-    (pickler := _Pickler(_SmallFile())).follows_queries = False
+    (pickler := _Pickler(_SmallFile())).sends_unnamed = False
     with contextlib.suppress(Exception):
         pickler.dump(value)
         return True
     return False
 
 
-def _queried(code: CodeType) -> set[str]:
-    """Give the globals that only a text names, as in pandas's `query("a > @CUT")`."""
-    texts = code.co_consts if {"query", "eval"}.intersection(code.co_names) else ()
-    names = {name for it in texts if isinstance(it, str) for name in re.findall(r"\B@(\w+)", it)}
-    names -= {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
-    return names.union(*[_queried(it) for it in code.co_consts if isinstance(it, CodeType)])
+def _unnamed_globals(function: FunctionType) -> dict[str, Any]:
+    """Give the globals that it may use though cloudpickle sees no use, oldest first.
+
+    Those are subclasses that it looks for, and what its classes' bodies and its texts name.
+    """
+    codes = _within(function.__code__, CodeType)
+    used, named = {name for code in codes for name in code.co_names}, set()
+    defaults = function.__defaults__, *(function.__kwdefaults__ or {}).values()
+    for code in codes:
+        own = [it for it in code.co_consts if not isinstance(it, CodeType)]
+        texts = _within((*own, *defaults), str)
+        if used & {"query", "eval"}:  # as in pandas's `query("a > @CUT")`
+            hidden = {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
+            named |= set(re.findall(r"\B@(\w+)", " ".join(texts))) - hidden
+        if "globals" in used:
+            named.update(texts)
+        if not code.co_flags & inspect.CO_OPTIMIZED:
+            named |= {it.argval for it in dis.get_instructions(code) if it.opname == "LOAD_NAME"}
+    named.discard("__annotations__")  # a class's body has its own
+    seeks_subclasses = "__subclasses__" in used
+    return {
+        name: it
+        for name, it in (list(function.__globals__.items()) if named or seeks_subclasses else ())
+        if (seeks_subclasses and _may_be_sought(it)) or (name in named and _is_easy_to_send(it))
+    }
+
+
+def _within(value: Any, kind: type) -> list[Any]:
+    """Give all of one kind among this code or constant, and those that it holds."""
+    parts = value.co_consts if type(value) is CodeType else value
+    inner = parts if type(parts) in (tuple, frozenset) else ()
+    return [value] * (type(value) is kind) + [it for part in inner for it in _within(part, kind)]
+
+
+def _may_be_sought(value: Any) -> bool:
+    """Tell whether this is a notebook's subclass. One of a library's class, such as
+    `ctypes.Structure`, counts only if it can be sent.
+    """
+    if not (issubclass(type(value), type) and _cannot_be_imported(value)):
+        return False
+    bases = value.__mro__[1:-1]
+    return any(map(_cannot_be_imported, bases)) or (bool(bases) and _is_easy_to_send(value))
+
+
+def _restore_body(kind: type, body: dict[str, Any]) -> None:
+    """cloudpickle sorts a class's attributes, and drops those that equal its bases'."""
+    for name, it in vars(kind).items():
+        is_repeated = any(name in vars(base) and vars(base)[name] is it for base in kind.__bases__)
+        if name in body or (is_repeated and not name.startswith("_")):
+            body[name] = body.pop(name, it)
 
 
 def _takes_slots(kind: type) -> bool:

@@ -55,7 +55,7 @@ _AT_COMMAND = r"(?m:^|[;&|({]|\b(?:then|else|do))[ \t]*"
 _DEFINES_ALIASED = re.compile(_AT_COMMAND + r"(?:trap|source|\.|set|eval) *\( *\)\s*[{(]")
 _SOURCES = re.compile(r"(?<![^\s;&|(\\])(?:source|\.)\s")
 _LIFTS_STRICTNESS = re.compile(
-    r"\bset\s[^;\n]{0,80}?\+[A-Za-z]*e|\+\w*o\s+errexit|\bshopt\s.{0,80}errexit"
+    r"\bset\s[^;\n]{0,80}?(?<!\w)\+[A-Za-z]*e|\+\w*o\s+errexit|\bshopt\s.{0,80}errexit"
 )
 _EVALUATES = re.compile(r"\beval\s")
 _BYPASSES_ALIAS = re.compile(r"""(?:[\\'"]|\b(?:builtin|command)\s+)eval\s""")
