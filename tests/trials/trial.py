@@ -240,6 +240,7 @@ class Trial:
         for c in status.campaigns:
             parts = (c.committed, c.open, c.held, c.unreadable, c.deferred, c.abandoned)
             require(sum(parts) + c.superseded == c.tasks, "status does not balance", f"{c}")
+            require(c.ended or c.forecast_at or c.no_forecast, "no forecast or reason", f"{c}")
         for campaign in leader.engine.context.catalog.campaigns[:1]:
             task = self._audits % campaign.tasks.count
             scheduler.task_story(campaign, task)

@@ -37,6 +37,14 @@ def _at_a_site(monkeypatch):
     monkeypatch.setattr(deliveries, "URL", "davs://site/out")
 
 
+def test_the_wait_for_tape_is_why_there_is_no_forecast():
+    site = Archiving(settle=False, path=OWN, until="on_tape")
+    site.wait(2_000)
+    row = site.status("reco")
+    assert (row.state, row.forecast_at) == ("delivering", None)
+    assert "put them on tape" in row.no_forecast
+
+
 def test_a_slow_site_is_asked_seldom_and_nothing_is_listed_meanwhile():
     site = Archiving(settle=False, path=OWN, drop=True, until="on_tape")
     site.wait(6_000)

@@ -2,8 +2,10 @@
 
 import pytest
 
+from carousel.core.catalog.records import TaskState
 from carousel.core.views import stalls
 from carousel.protocol.commands import HoldCartridge, Limit
+from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, inventory, tidy
 
 
@@ -27,6 +29,19 @@ def test_there_is_no_forecast_until_a_run_time_is_known():
     assert "no estimate" in site.status("reco").no_forecast
     site.wait(3_000)
     assert site.status("reco").forecast_at == pytest.approx(12.5 * 3_600, rel=0.1)
+
+
+def test_a_campaign_whose_redo_has_no_forecast_says_so():
+    site = Works(files=400)
+    site.head("reco")
+    site.until(lambda: site.catalog.campaign("reco").state[0] == TaskState.COMMITTED)
+    site.wait(300)
+    site.redo("reco", [0])
+    site.tell("fix", "pause")
+    site.wait(30)
+    reco, fix = site.status("reco"), site.status("fix")
+    assert (reco.state, reco.forecast_at) == ("running", None)
+    assert reco.no_forecast == f"in its redo fix, {fix.no_forecast}"
 
 
 def test_an_estimate_that_has_proved_wrong_gives_no_forecast():

@@ -91,7 +91,14 @@ def fold(catalog: Catalog, status: Status) -> None:
                 commands = list(alarm.commands)
                 why = Why(limit="owner", message=alarm.message, commands=commands, blocked=True)
                 row.keep_open("held", why)
+        if not row.ended and row.forecast_at is None:
+            row.no_forecast = _no_forecast(row)
     status.add_alarms(alarms)
+
+
+def _no_forecast(row: CampaignStatus) -> str:
+    """What it waits for is the reason, if there is no other."""
+    return row.no_forecast or row.why.message
 
 
 def _await_sequel(catalog: Catalog, step: Campaign, row: CampaignStatus) -> None:
@@ -246,16 +253,19 @@ def _behind(member: CampaignStatus) -> tuple[bool, bool, bool]:
 
 def _follow(row: CampaignStatus, going: list[CampaignStatus], lead: CampaignStatus) -> None:
     """The family is as far as its unfinished members: `held` only once all of them are."""
-    forecasts = [member.forecast_at for member in going]
-    known = [at for at in forecasts if at is not None]
-    row.forecast_at = max(known) if len(known) == len(forecasts) else None
+    unknown = next((member for member in (lead, *going) if member.forecast_at is None), None)
+    if unknown:
+        whose = f"in its redo {unknown.name}, " * (unknown is not row)
+        row.forecast_at, row.no_forecast = None, whose + _no_forecast(unknown)
+    else:
+        row.forecast_at = max(member.forecast_at or 0 for member in going)
     row.finished_at = None
     if lead is not row:
         why = lead.why
         message = f"in its redo {lead.name}, {why.message}"
         row.state, row.pending = lead.pending or lead.state, None
         row.why = replace(why, message=message)
-        row.no_forecast, row.stalled_s = lead.no_forecast, lead.stalled_s
+        row.stalled_s = lead.stalled_s
 
 
 def _left_without_output(root: Campaign, row: CampaignStatus) -> Why:

@@ -41,6 +41,8 @@ def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: T
         left = of.admission.cartridges_left(queue) if files.tranches else None
         if any(is_tranche(files.cartridge_names[cartridge]) for cartridge in left or ()):
             return "only the site knows how many mounts its files need"
+        if not (of.timing and of.drives):
+            return "no tape drive is known to be at hand"
         return _own_tasks(context, of, queue) or _doubt(context, of, forecaster, queue)
     if reason := _own_tasks(context, of, queue) or _others(context, of, forecaster, queue):
         return reason
