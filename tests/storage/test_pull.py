@@ -5,6 +5,7 @@ import contextlib
 import errno
 import os
 import random
+from urllib.parse import quote
 
 import pytest
 from aiohttp import web
@@ -38,6 +39,13 @@ async def test_what_no_request_can_carry_of_a_redirect_is_quoted(rig, given, ask
     async with doors.door(given, DATA) as (url, seen):
         await rig.tape.pull(read_of(1, DATA), source(f"{url}/raw/f"))
     assert seen == [b"/raw/f", asked]
+
+
+@pytest.mark.parametrize(("name", "given", "asked"), doors.PERCENTS)
+async def test_a_redirect_that_unquotes_a_name_leads_to_no_other_file(rig, name, given, asked):
+    async with doors.door(given, DATA) as (url, seen):
+        await rig.tape.pull(read_of(1, DATA), source(url + quote(name)))
+    assert seen[1:] == [asked]
 
 
 async def test_the_token_goes_to_no_other_host_and_no_error_names_a_redirect(rig):

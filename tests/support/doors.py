@@ -11,6 +11,15 @@ UNQUOTED = [
     (b"/raw/caf\xe9", b"/raw/caf%E9"),
     (b"/raw/100%.dat", b"/raw/100%25.dat"),
 ]
+# A name, the path that a redirect gives for it, and the path that must then be asked for.
+PERCENTS = [
+    ("/run%201", b"/run%201", b"/run%25201"),
+    ("/a%2541", b"/a%2541?key=%2F", b"/a%252541?key=%2F"),
+    ("/é%41", "/é%41".encode(), b"/%C3%A9%2541"),
+    ("/50%", b"/50%", b"/50%25"),
+    ("/a%41~", b"/a%2541%7E", b"/a%2541%7E"),
+    ("/a%41", b"/pool/aA", b"/pool/aA"),
+]
 
 
 @contextlib.asynccontextmanager

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import json
 import os
 import shlex
@@ -413,3 +414,101 @@ async def test_a_client_whose_stat_takes_one_path_finds_links_too(site, port, mo
     monkeypatch.setattr(scan, "TRIES", 1)
     found = await scanned(site, port, ["b", "raw/a"], {"latest": "b", "here": "."})
     assert found == (["b", "raw/a"], ["here", "latest"], 0)
+
+
+async def test_files_that_the_server_refuses_to_describe_are_left_out_too(site, port, monkeypatch):
+    async def all_but_one(self, paths, ask=XrootdAdapter.inodes):
+        return await ask(self, [path.replace("run1/a", "gone") for path in paths])
+
+    monkeypatch.setattr(XrootdAdapter, "inodes", all_but_one)
+    assert await scanned(site, port, ["run1/a", "b"]) == (["b"], ["run1/a"], 1)
+
+
+def at_each(monkeypatch, method: str, action) -> None:
+    """Act before the adapter lists a folder, or after it has described a path."""
+
+    async def listing(self, path, rest, ask=XrootdAdapter.listing):
+        action()
+        async for page in ask(self, path, rest):
+            yield page
+
+    async def inodes(self, paths, ask=XrootdAdapter.inodes):
+        found = {}
+        for path in paths:
+            found |= await ask(self, [path])
+            action()
+        return found
+
+    monkeypatch.setattr(scan, "FOLDERS_AT_ONCE", 1)
+    monkeypatch.setattr(XrootdAdapter, method, {"listing": listing, "inodes": inodes}[method])
+
+
+@pytest.mark.parametrize(("link", "target"), [("latest", "run1"), ("current", "run1/a")])
+async def test_a_file_that_grows_during_a_scan_is_taken_once(site, port, monkeypatch, link, target):
+    def grow():
+        with (site / "disk/raw/run1/a").open("a") as file:
+            file.write("more")
+
+    at_each(monkeypatch, "listing", grow)
+    at_each(monkeypatch, "inodes", grow)
+    found, skipped, doubts = await scanned(site, port, ["run1/a"], {link: target})
+    assert (found, len(skipped), doubts) == (["run1/a"], 1, 0)
+
+
+async def test_unlike_files_of_two_servers_with_one_inode_number_are_both_taken(
+    site, port, monkeypatch
+):
+    async def inodes(_, paths):
+        return {it: xrootd.Inode(7, (it,), False) for it in paths}
+
+    monkeypatch.setattr(XrootdAdapter, "inodes", inodes)
+    assert await scanned(site, port, ["a", "b"]) == (["a", "b"], [], 0)
+
+
+@known("journal/bugs/scan-adds-growing-file-twice-behind-link.md")
+async def test_a_file_that_arrives_during_a_scan_is_not_taken_through_a_link(
+    site, port, monkeypatch
+):
+    def arrive():
+        if next(listings) == 3:  # after the top and its first folder
+            (site / "disk/raw/a1/new").write_text("1")
+
+    listings = itertools.count(1)
+    at_each(monkeypatch, "listing", arrive)
+    found, *_ = await scanned(site, port, ["a1/a"], {"latest": "a1"})
+    assert "latest/new" not in found
+
+
+async def test_a_ping_fails_while_the_server_behind_a_redirector_is_away(
+    site, port, tmp_path_factory
+):
+    """Or polls would seem to fail while the site works, and their files would be given up."""
+    settings = MANAGER % (free_port(), back := free_port())
+    with serving(tmp_path_factory.mktemp("m"), settings) as front:
+        async with contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it:
+            with pytest.raises(ReplyLost):
+                await it.poll("1", ["/raw/a"])
+            with pytest.raises(NotDone):
+                await it.ping()
+            async with breaking_once(port, [], back):
+                await it.ping()
+                (site / "prepare").write_text("#!/bin/sh\nexit 1\n")
+                await it.ping()
+
+
+async def test_a_client_that_a_script_starts_is_killed_too(site, port, monkeypatch):
+    """The pipe ends only with the client."""
+    (folder := site / "wrapped").mkdir()
+    os.mkfifo(lives := folder / "lives")
+    (folder / "xrdfs").write_text(f'#!/bin/sh\n{shutil.which("xrdfs")} "$@" 3>{lives}\nexit\n')
+    (folder / "xrdfs").chmod(0o755)
+    monkeypatch.setenv("PATH", str(folder), prepend=os.pathsep)
+    async with (
+        breaking_once(port, sent := []) as front,
+        contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it,
+    ):
+        ended = asyncio.create_task(asyncio.to_thread(lives.read_bytes))
+        with pytest.raises(ReplyLost):
+            await it.release("1", ["/raw/a"])
+        await ended
+    assert len(sent) == 1

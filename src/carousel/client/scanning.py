@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import tempfile
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from itertools import pairwise
 from pathlib import Path
@@ -26,6 +27,7 @@ RUN_FILES = 2**17  # are held in memory before they are written
 PART_FILES = 2**20  # go to the leader at once, roughly
 SAMPLES_PER_RUN = 128  # of its keys, from which the parts' bounds are chosen
 MAX_SKIPS_NAMED = 1_000
+FRESH_S = 600  # a file changed since so long before a scan began may still be written
 _SERIAL_BITS = 31  # a key is a file's time, and then its number in the scan
 _COLUMNS = {"file": pl.String, "size": pl.Int64, "modified": pl.Int64, "adler32": pl.Int64}
 
@@ -38,7 +40,7 @@ class Haul:
         self._held: list[Entry] = []
         self._runs: list[Path] = []
         self._samples: list[int] = []
-        self.files = 0
+        self.files, self.began_s = 0, time.time()
         self.struck: list[str] = []  # names that are left out after all
 
     def add(self, files: list[Entry]) -> None:
@@ -129,8 +131,11 @@ async def _strike_aliases(haul: Haul, site: XrootdAdapter, skip: Callable[[str, 
 
     aliases, parts = Aliases(site, strike), haul.parts(whole_seconds=True)
     suspect = pl.struct("size", "modified").is_duplicated() | (pl.col("size") == 0)
+    is_fresh, fresh = pl.col("modified") > haul.began_s - FRESH_S, set[str]()
     while (part := await asyncio.to_thread(next, parts, None)) is not None:
-        await aliases.sort_out(part.filter(suspect)["file"].to_list())
+        await aliases.sort_out(part.filter(suspect & ~is_fresh)["file"].to_list())
+        fresh.update(part.filter(is_fresh)["file"])
+    await aliases.sort_out(sorted(fresh))  # their names need not look alike
     return len(aliases.doubtful)
 
 

@@ -19,7 +19,7 @@ from functools import partial
 from http.client import HTTPException, HTTPMessage, HTTPResponse
 from pathlib import Path, PurePath
 from typing import Any, NamedTuple
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 from yarl import URL
 
@@ -59,6 +59,7 @@ _PLAIN_HEAD = re.compile(
 )
 _NO_HEADERS = HTTPMessage()
 _UNSENDABLE = re.compile(r"[^!-~]|%(?![0-9A-Fa-f]{2})")
+_BARE_PERCENT = re.compile("%(?![0-9a-fA-F]{2})")
 
 _threads = Threads(MAX_THREADS, "pull")
 
@@ -99,6 +100,18 @@ def target_of(url: URL, encoding: str) -> str:
     return _UNSENDABLE.sub(
         lambda found: quote(found[0], encoding=encoding, errors="surrogateescape"), url.raw_path_qs
     )
+
+
+def redirected(url: URL, location: URL) -> URL:
+    """Where a redirect leads. XRootD gives a name's `%` back unquoted, which would name another
+    file. All else keeps the site's spelling, since it may be signed.
+    """
+    target, name = url.join(location), unquote(url.raw_path, "latin-1")
+    given = target.raw_path
+    is_sound = unquote(given, "latin-1") == name and not _BARE_PERCENT.search(given)
+    if not is_sound and unquote(given, "latin-1") == unquote(name, "latin-1"):
+        return target.with_path(url.raw_path, encoded=True, keep_query=True)
+    return target
 
 
 def shown(url: URL | str) -> str:
@@ -415,7 +428,7 @@ class Puller:
                     raise SourceBroke(
                         f"GET {shown(order.url)} answered {status}{hint}", status, False, after_s
                     )
-                url = url.join(URL(answer.headers["Location"], encoded=True))
+                url = redirected(url, URL(answer.headers["Location"], encoded=True))
         except (OSError, HTTPException, ValueError) as error:
             why = error.strerror or error if isinstance(error, OSError) else type(error).__name__
             raise SourceBroke(f"GET {shown(order.url)} failed at {url.raw_host}: {why}") from None

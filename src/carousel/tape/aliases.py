@@ -6,7 +6,7 @@ file, but not which is the link.
 
 import asyncio
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Sequence
 
 from carousel.tape import scan
@@ -27,13 +27,14 @@ class Aliases:
 
     async def sort_out(self, names: Sequence[str]) -> None:
         """Skip those of these files that are special, or are others of them."""
+        inodes = await self._inodes(names)
         found: dict[Inode, list[str]] = defaultdict(list)
-        for first in range(0, len(names), STATS_AT_ONCE):
-            for name, inode in (await self._inodes(names[first : first + STATS_AT_ONCE])).items():
-                if inode.is_special:
-                    self._skip(name, "it is not a plain file")
-                elif inode.number:
-                    found[inode].append(name)
+        changing = await self._changing(inodes)
+        for name, inode in inodes.items():
+            if inode.is_special:
+                self._skip(name, "it is not a plain file")
+            elif inode.number:
+                found[inode._replace(facts=()) if inode.number in changing else inode].append(name)
         for same in (sorted(its) for its in found.values() if len(its) > 1):
             steady = [it for it in same if not _moves(it, same)]
             for name in same:
@@ -44,19 +45,37 @@ class Aliases:
                 elif name != steady[0]:
                     self._skip(name, f"it is another name for {steady[0]}")
 
+    async def _changing(self, inodes: dict[str, Inode]) -> set[int]:
+        """Give the numbers whose names differ in size or time since the file is being written.
+        Otherwise two servers use that number.
+        """
+        kinds = Counter(it.number for it in set(inodes.values()) if it.number)
+        unlike = {name: it for name, it in inodes.items() if kinds[it.number] > 1}
+        again = await self._ask([*unlike])
+        return {it.number for name, it in unlike.items() if again.get(name) != it}
+
     async def _inodes(self, names: Sequence[str]) -> dict[str, Inode]:
-        paths, tries = {self._site.path_of(name): name for name in names}, 0
-        while not self._failure:
+        """Those that the server does not describe are left out of the scan."""
+        inodes = await self._ask(names)
+        for name in (name for name in names if name not in inodes):
+            why = self._failure or f"{self._site.endpoint} does not describe it"
+            self._doubt(name, f"it may be a link: {why}")
+        return inodes
+
+    async def _ask(self, names: Sequence[str]) -> dict[str, Inode]:
+        found: dict[str, Inode] = {}
+        first = tries = 0
+        while first < len(names) and not self._failure:
+            paths = {self._site.path_of(it): it for it in names[first : first + STATS_AT_ONCE]}
             try:
-                return {paths[it]: its for it, its in (await self._site.inodes([*paths])).items()}
+                found |= {paths[it]: its for it, its in (await self._site.inodes([*paths])).items()}
+                first, tries = first + STATS_AT_ONCE, 0
             except (NotDone, ReplyLost, Refused) as failure:
                 if (tries := tries + 1) == scan.TRIES:
                     self._failure = failure
                 else:
                     await asyncio.sleep(scan.PAUSES.after(tries - 1))
-        for name in names:
-            self._doubt(name, f"it may be a link: {self._failure}")
-        return {}
+        return found
 
     def _doubt(self, name: str, why: str) -> None:
         self.doubtful.add(name.rpartition("/")[0])

@@ -90,6 +90,7 @@ class XrootdAdapter(Door):
         self._folder, self.endpoint = folder, config.server
         self.name = self._root.host or ""
         self._gives_inodes = True  # as far as this scan has seen
+        self._last_polled = ""  # a path
         self._made_s: dict[str, float] = {}  # by request
         self._unseen: dict[str, set[str]] = {}  # by request: paths that it has yet to begin on
 
@@ -97,7 +98,11 @@ class XrootdAdapter(Door):
         await self.ping()
 
     async def ping(self) -> None:
+        """A redirector answers the first call itself, so the second follows the way of a poll."""
         await self._xrdfs("query config", "version")
+        if self._last_polled:
+            with contextlib.suppress(Refused, ReplyLost):  # that may be about this file
+                await self._once("query prepare", [str(uuid.uuid4()), self._last_polled])
 
     async def stage(self, paths: Sequence[str]) -> str:
         printed = await self._once("prepare -s", paths)
@@ -107,6 +112,7 @@ class XrootdAdapter(Door):
         return request
 
     async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
+        self._last_polled = paths[0]
         printed = await self._xrdfs("query prepare", request, *paths)
         try:
             answer = msgspec.json.decode(printed, type=_Answer, strict=False)

@@ -510,6 +510,27 @@ async def test_one_cartridge_that_cannot_be_cancelled_leaves_room_for_others(tmp
         await rig.check_bytes(rig.recall(9, "T1"))
 
 
+async def test_so_does_one_whose_reads_were_taken_back_before_they_were_overdue(
+    tmp_path, monkeypatch
+):
+    def failed():
+        return {it.copy for report in rig.leader.of(TapeReport) for it in report.failed}
+
+    Front(monkeypatch, lambda request: 409 * request.path.endswith("/cancel"))
+    monkeypatch.setattr(turns, "FIRST_PATIENCE_POLLS", math.inf)
+    keys = {"sizes": [SMALL] * 8, "staged_bytes": 8 * SMALL // SCALE}
+    async with connected(tmp_path, "dcache", **keys) as rig, rig.tape():
+        never_serve(rig.remote, [read.path for read in rig.reads("T0")])
+        first = [read.copy for read in rig.recall(1, "T0")]
+        await until(lambda: recorded(rig) == ["held"] * 7)
+        rig.send(TakeBack(first))
+        await until(lambda: set(first) <= failed())
+        again = {read.copy for read in rig.recall(2, "T0")}
+        await until(lambda: again <= failed() or len(recorded(rig)) > 7)
+        assert len(recorded(rig)) == 7
+        await rig.check_bytes(rig.recall(9, "T1"))
+
+
 @known("journal/bugs/refused-cancel-stops-all-reads-unnamed.md")
 async def test_so_do_two(tmp_path, monkeypatch):
     async with stuck_for_good(tmp_path, monkeypatch, ["T0", "T1"]) as rig:

@@ -9,7 +9,7 @@ from aiohttp.test_utils import RawTestServer
 from carousel.config import RestConfig
 from carousel.storage.client import SourceBroke
 from carousel.tape.rest.adapter import RestAdapter
-from tests.support.doors import UNQUOTED, door
+from tests.support.doors import PERCENTS, UNQUOTED, door
 from tests.support.sites import make_site
 from tests.support.tape import site_tls
 
@@ -44,6 +44,14 @@ async def test_what_no_request_can_carry_is_quoted(tmp_path, given, asked):
         finally:
             await client.aclose()
     assert seen == [b"/raw/f", asked]
+
+
+@pytest.mark.parametrize(("name", "given", "asked"), PERCENTS)
+async def test_a_redirect_that_unquotes_a_name_leads_to_no_other_file(tmp_path, name, given, asked):
+    async with door(given, b"data") as (url, seen):
+        client = RestAdapter(RestConfig(url=url, staged_bytes=1_000), tmp_path)
+        async with contextlib.aclosing(client), client.download(name, checksum=False):
+            assert seen[1:] == [asked]
 
 
 @pytest.mark.parametrize(

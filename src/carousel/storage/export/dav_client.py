@@ -14,7 +14,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from http.client import HTTPException, HTTPResponse
 from pathlib import Path
-from urllib.parse import quote, unquote
+from urllib.parse import quote
 
 from yarl import URL
 
@@ -119,7 +119,7 @@ class DavClient:
             if answer.status not in _REDIRECTS:
                 answer.redirected = url.origin() != self.root.origin()
                 return answer
-            url = _redirected(url, answer.location)
+            url = pull.redirected(url, URL(answer.location, encoded=True))
         raise Unavailable(f"{what} was redirected {MAX_REDIRECTS} times")
 
     def _connect(self, origin: URL, context: ssl.SSLContext) -> socket.socket:
@@ -136,15 +136,6 @@ class DavClient:
             link = context.wrap_socket(link, server_hostname=origin.host)
         link.settimeout(SILENCE_S)
         return link
-
-
-def _redirected(url: URL, location: str) -> URL:
-    """XRootD gives the path back with a `%` unquoted, which would name another file."""
-    target = url.join(URL(location, encoded=True))
-    twice_unquoted = unquote(unquote(url.raw_path, "latin-1"), "latin-1")
-    if unquote(target.raw_path, "latin-1") == twice_unquoted:
-        return target.with_path(url.raw_path, encoded=True, keep_query=True)
-    return target
 
 
 def _has_ended(link: socket.socket) -> bool:

@@ -166,9 +166,13 @@ class Door:
     async def _read(
         self, method: str, url: URL, headers: dict[str, str], body: bytes | None = None
     ) -> aiohttp.ClientResponse:
-        async def with_token(
+        asked = url
+
+        async def at_each_hop(
             request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
         ) -> aiohttp.ClientResponse:
+            nonlocal asked
+            request.url = asked = pull.redirected(asked, request.url)
             if pull.may_see_token(url, request.url, self._token_hosts):
                 request.headers.update(token)
             return await send(request)
@@ -182,7 +186,7 @@ class Door:
                 data=body,
                 ssl=self._credentials.context(),
                 timeout=COPY_TIMEOUT,
-                middlewares=[with_token, _made_sendable],
+                middlewares=[_made_sendable, at_each_hop],
             )
         except BadInput as error:
             raise SourceBroke(str(error)) from None

@@ -78,7 +78,7 @@ class Gateway:
         self._inherited: dict[str, list[Hold]] = {}
         for hold in self._holds.inherited:
             self._inherited.setdefault(hold.path, []).append(hold)
-        self._uncancelled: dict[str, list[Hold]] = {}  # overdue ones, by cartridge
+        self._uncancelled: dict[str, list[Hold]] = {}  # by cartridge
         self._jobs: dict[int, Job] = {}
         self._connected, self._greeted = asyncio.Event(), asyncio.Event()
         self._busy = 0  # stage calls and copies under way, which a stop waits for
@@ -306,7 +306,8 @@ class Gateway:
         self._uncancelled[visit.cartridge] = stuck
         room_bytes -= sum(hold.size for hold in stuck)
         while visit.waiting and not visit.requested and room_bytes < next_bytes:
-            self._give_back(visit.waiting.popleft())
+            why = f"the site has yet to serve or cancel earlier requests for {visit.cartridge}"
+            self._fail(visit.waiting.popleft(), "drive", why)
         return room_bytes
 
     def _adopt(self, visit: Visit) -> None:
@@ -402,8 +403,7 @@ class Gateway:
                 for hold in holds:
                     self._give_back(visit.requested.pop(hold))
                 self._holds.abandon(holds)
-                if visit in self._turns.overdue:
-                    self._uncancelled.setdefault(visit.cartridge, []).extend(holds)
+                self._uncancelled.setdefault(visit.cartridge, []).extend(holds)
 
     def _give_back(self, job: Job) -> None:
         if job.unwanted:
