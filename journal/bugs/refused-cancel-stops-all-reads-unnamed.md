@@ -20,4 +20,4 @@ On real processes, with one drive, room for 16 files and 24 stuck ones, a sound 
 **Cost.** A lone cartridge has an eighth fewer bytes requested; what that does to a campaign's time was not measured. Beside a stuck one, the others may have only that eighth, and larger files still wait.
 
 **Open: several such cartridges** (`test_so_do_two` is expected to fail). The limit forces that. Nothing tells a stuck cartridge from a sound one before it is asked for, so any room that a sound one may use can go to a stuck one.
-The same holds for one file as large as the limit, and the eighth is not kept where a mount needs over half of the limit. A restart forgets the cartridge of requests that no order takes over.
+The same holds for one file as large as the limit, and the eighth is not kept where a mount needs over half of the limit. A tranche counts as one cartridge, so on real processes 24 stuck files kept back 24 sound ones in the same tranche: with no positions, nothing tells them apart. A restart forgets the cartridge of requests that no order takes over.
