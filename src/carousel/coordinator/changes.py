@@ -14,7 +14,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from carousel.coordinator import calls, growth, preparation, steps, superseding, tables
+from carousel.coordinator import calls, growth, inquiries, preparation, steps, superseding, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.core.campaigns import settings
@@ -154,6 +154,18 @@ async def _as_first_submitted(leading: LeaderContext, name: str, tasks: TaskBatc
     return known.facts.declared.blob if same and not known.step else None
 
 
+async def _skipped_blob(leading: LeaderContext, name: str, left: Path, rows: int) -> str | None:
+    """Name the table of the tasks that are left out. A repeat's has the name of the first."""
+    if name not in leading.catalog.campaign_ids:
+        return await leading.blobs.publish(left)
+    known = leading.catalog.campaign(name)
+    if (first := known.facts.declared).skipped_blob:
+        both = await inquiries.skipped(leading, known), left
+        if await leading.offload.run(first.skipped + rows, preparation.skip_the_same, *both):
+            return first.skipped_blob
+    return (await asyncio.to_thread(sha256_of, left)).hex()
+
+
 async def _prepare(
     leading: LeaderContext, submission: Submission, new: Mapping[str, Candidate], caller: Caller
 ) -> tuple[Submitted, Candidate | None]:
@@ -162,9 +174,14 @@ async def _prepare(
     with leading.scratch() as tasks, leading.scratch() as left:
         work = _resolve(leading, submission, new, tasks, left)
         answer, patterns = await calls.proving_wanted(leading, caller, work)
+        known = spec.name in leading.catalog.campaign_ids
         if not answer.accepted:
+            if known:
+                answer.outcome.message += (
+                    f". A campaign named {spec.name!r} exists already, and stays as it is"
+                )
             return answer, None
-        if known := spec.name in leading.catalog.campaign_ids:  # the log will never name these
+        if known:  # the log will never name these
             blob = (await asyncio.to_thread(sha256_of, tasks)).hex()
             batch: TaskBatch = await asyncio.to_thread(tables.MappedTasks, tasks)
         else:
@@ -174,7 +191,7 @@ async def _prepare(
             await asyncio.to_thread(batch.make_ready, True)
         blob = await _as_first_submitted(leading, spec.name, batch) or blob
         skipped = tables.upload_rows(left) if left.exists() else 0
-        skipped_blob = await leading.blobs.publish(left) if skipped and not known else None
+        skipped_blob = await _skipped_blob(leading, spec.name, left, skipped) if skipped else None
     record = Declared(0, spec, blob, skipped, skipped_blob, patterns=patterns)
     record.sample = bool(submission.sample)
     candidate = Candidate(record, batch)

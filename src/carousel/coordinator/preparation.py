@@ -105,6 +105,19 @@ def resolve_tasks(
     return Resolution(len(resolved.unknown), news, found)
 
 
+def skip_the_same(first: Path, again: Path) -> bool:
+    """Say whether two submissions leave out the same tasks, wherever their lists have them."""
+    if "inputs" not in pq.read_schema(first).names:  # 0.3.0 kept too little to tell
+        return True
+    old, new = (
+        pl.DataFrame(pq.read_table(path, columns=["task", "inputs"]))
+        .explode("inputs")
+        .sort("task", "inputs")
+        for path in (first, again)
+    )
+    return old.equals(new)
+
+
 def _patterns(upload: Path) -> Patterns | None:
     """Read the selection of an open campaign, whose patterns go into the log."""
     if tables.upload_weight(upload, THREAD_LIMIT_ROWS) > THREAD_LIMIT_ROWS:

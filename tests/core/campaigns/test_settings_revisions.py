@@ -1,5 +1,7 @@
 """A change of settings never gives a command that was replaced a new lease of life."""
 
+import re
+
 import pytest
 
 from carousel.protocol.commands import Amend, Sent, SettingsChange
@@ -31,6 +33,13 @@ def test_a_redo_keeps_a_command_of_its_own_and_its_new_revision_is_named():
     answer = site.command(Amend(campaign="reco", command=["good"], settings=ENV))
     assert fix.facts.commands[-1] == ["special"]
     assert f"fix runs revision {fix.revision}" in answer.message
+
+
+def test_an_amendment_of_the_priority_and_the_environment_names_one_revision():
+    site, reco, _ = with_a_redo()
+    answer = site.command(Amend(campaign="reco", priority=3, settings=ENV))
+    assert re.findall(r"(?:it|and) runs revision (\d+)", answer.message) == [str(reco.revision)]
+    assert "priority 3" in answer.message
 
 
 def test_two_commands_never_get_one_number():

@@ -241,11 +241,11 @@ class Controls:
     def _amend(self, amend: c.Amend) -> _Change:
         """A cancelled campaign still delivers what it committed, so its destination may change."""
         check_amendment(self._catalog.campaign(amend.campaign), amend)
-        changes, words = [], amend.command
+        changes, words, revised = [], amend.command, False
         if amend.settings is not None:
             campaign = self._catalog.campaign(amend.campaign)
             changes.append(_Change(*reconfigure(self._context, campaign, amend, amend.settings)))
-            if any(
+            if revised := any(
                 isinstance(x, r.Amended) and x.campaign == campaign.id for x in changes[0].records
             ):
                 amend = replace(amend, command=None)  # that revision has it
@@ -253,7 +253,7 @@ class Controls:
             None,
             None,
         ):
-            changes.append(self._amend_work(self._live(amend.campaign), amend))
+            changes.append(self._amend_work(self._live(amend.campaign), amend, revised))
         if amend.destination is not None:
             campaign, now = self._catalog.campaign(amend.campaign), self._context.now
             moved = change_destination(now, campaign, amend.destination)
@@ -263,17 +263,16 @@ class Controls:
         what += [f"its command is `{shell.shown(words)}`"] if words else []
         return _Change("; ".join(what), records)
 
-    def _amend_work(self, campaign: Campaign, amend: c.Amend) -> _Change:
+    def _amend_work(self, campaign: Campaign, amend: c.Amend, revised: bool) -> _Change:
+        """If it is `revised`, the same amendment's settings make a revision, and name it."""
         facts, context = campaign.facts, self._context
         priority = None if amend.priority == facts.priority else amend.priority
         command = None if amend.command == facts.commands[-1] else amend.command
         revision = campaign.revision
         if command is not None:
             revision = revision_for(campaign, command, above=revision)
-        what = (
-            f"{campaign.name} has priority {facts.priority if priority is None else priority} "
-            f"and runs revision {revision} of its command"
-        )
+        what = f"{campaign.name} has priority {facts.priority if priority is None else priority}"
+        what += "" if revised else f" and runs revision {revision} of its command"
         record = r.Amended(context.now, campaign.id, priority, command, context.next_id, revision)
         return _Change(what, [] if priority is None and command is None else [record])
 

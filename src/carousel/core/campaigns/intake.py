@@ -315,7 +315,7 @@ class Intake:
         known = campaign.facts.declared
         # The patterns of an open campaign may match more files by now.
         same_tasks = known.patterns == record.patterns and (
-            known.patterns or known.blob == record.blob
+            known.patterns or (known.blob, known.skipped_blob) == (record.blob, record.skipped_blob)
         )
         if known.spec != record.spec or not same_tasks:
             what = "settings" if same_tasks else "tasks"
