@@ -10,4 +10,4 @@ Found by a model tester, on real processes.
 
 **Test.** `test_a_repeat_skips_the_same_tasks_wherever_they_are_listed` in tests/coordinator/test_resubmission.py.
 
-**Cost.** A list from which the unknown names were taken out is no repeat either. A table that was stored without its tasks' inputs, as 0.3.0 did, is not compared.
+**Cost.** A list from which the unknown names were taken out is no repeat either. A table in the early form, without its tasks' inputs, is not compared.

@@ -107,7 +107,7 @@ def resolve_tasks(
 
 def skip_the_same(first: Path, again: Path) -> bool:
     """Say whether two submissions leave out the same tasks, wherever their lists have them."""
-    if "inputs" not in pq.read_schema(first).names:  # 0.3.0 kept too little to tell
+    if "inputs" not in pq.read_schema(first).names:  # an early form, which has too little to tell
         return True
     old, new = (
         pl.DataFrame(pq.read_table(path, columns=["task", "inputs"]))
