@@ -5,7 +5,11 @@ from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest import mock
 
-from carousel.coordinator import growth
+import pytest
+
+from carousel.coordinator import growth, inventory
+from carousel.errors import Unavailable
+from carousel.protocol.api import InventoryOutcome
 from tests.support.sites import running, until
 
 
@@ -21,3 +25,23 @@ async def test_the_routine_look_leaves_new_files_to_the_call_that_is_adding_them
         growth.catch_up.assert_not_called()
         leading.inventory_lock.release()
         await until(lambda: growth.catch_up.called)
+
+
+def failing_to_look(monkeypatch, confirm):
+    campaign = SimpleNamespace(id=0, name="reco")
+    monkeypatch.setattr(growth, "_open_campaigns", lambda _: [campaign])
+    monkeypatch.setattr(growth, "is_open", lambda _: True)
+    monkeypatch.setattr(growth, "_look", mock.AsyncMock(side_effect=Unavailable("no answer")))
+    leader = SimpleNamespace(now=lambda: 0, confirm=confirm)
+    leading = SimpleNamespace(leader=leader, looks={}, engine=mock.Mock())
+    return inventory._with_news(leading, InventoryOutcome(changed=True, message="1 file added"))
+
+
+async def test_an_add_whose_leader_is_deposed_during_the_looks_is_left_to_the_next(monkeypatch):
+    with pytest.raises(Unavailable):
+        await failing_to_look(monkeypatch, mock.AsyncMock(side_effect=Unavailable("deposed")))
+
+
+async def test_an_add_names_the_open_campaign_that_could_not_take_its_files_in(monkeypatch):
+    outcome = await failing_to_look(monkeypatch, mock.AsyncMock())
+    assert "reco cannot take in new files now" in outcome.message

@@ -67,7 +67,8 @@ async def catch_up(leading: LeaderContext) -> list[str]:
         except (Unavailable, Internal, OSError) as error:
             look.rests_until = leading.leader.now() + 10 * LOOK_EVERY_S
             log.warning("cannot take in new files", extra={"cause": str(error)})
-            _alarm(leading, campaign, f"{campaign.name} cannot take in new files now: {error}")
+            news.append(f"{campaign.name} cannot take in new files now: {error}")
+            _alarm(leading, campaign, news[-1])
     return list(filter(None, news))
 
 

@@ -30,7 +30,6 @@ from carousel.units import count
 
 async def change(leading: LeaderContext, request: InventoryRequest, caller: Caller) -> Outcome:
     if found := calls.first_answer(leading, InventoryOutcome):
-        await leading.leader.confirm()
         return await _with_news(leading, found)
     upload = leading.uploads.path(request.upload)
     async with leading.inventory_lock:  # new files are numbered from the inventory that they met
@@ -59,6 +58,7 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
 async def _with_news(leading: LeaderContext, outcome: InventoryOutcome) -> InventoryOutcome:
     """Let open campaigns take in the new files, and end the message with all the notes."""
     notes = outcome.notes + await growth.catch_up(leading)
+    await leading.leader.confirm()  # or else the caller asks the next leader, which looks again
     return replace(outcome, notes=notes, message="; ".join([outcome.message, *notes]))
 
 
