@@ -37,7 +37,7 @@ class Parts:
         self.errands = Errands(context, (buffer, queues, visits, admission))
         self.blame = Blame(context, queues, self.mover)
         self.workforce = self.blame.workforce
-        self.group_room = GroupRoom(context)
+        self.group_room = GroupRoom(context, lambda root: self.production.leftovers(root)[0])
         self.dispatcher = Dispatcher(
             context, buffer, queues, self.workforce, self.group_room.quota_left
         )
@@ -47,7 +47,7 @@ class Parts:
         self.preemption = Preemption(context, parts, self.entrance, holdups)
         self.yielding = Yielding(context, parts, holdups, self.preemption)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)
-        self.production = Production(
+        self.production: Production = Production(
             context, (self.buffer, queues), self.entrance, self.giving_way.stop, holdups.bars_reads
         )
         # Until the workers are back, a task whose inputs an earlier leader staged may be running.

@@ -196,6 +196,65 @@ def test_an_intermediate_step_still_reads_the_outputs_that_fill_its_groups_room(
     site.until(lambda: site.status("skim").committed == 5)  # so they can be deleted
 
 
+def with_a_log(every, reading=None, **spec):
+    """Each so many outputs have a file that the step does not read."""
+    site = Works(40)
+    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+    site.makes["reco"] = lambda key: ["x.root", *["log"] * (key % every == 0)]
+    site.head("reco", group="students", intermediate=True, **spec)
+    site.step("skim", "reco", {"files": ["*.root"], **(reading or {})}, seconds=200)
+    return site
+
+
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_outputs_that_stay_for_an_unread_file_count_towards_the_limit(fail_over):
+    site = with_a_log(1)
+    for _ in range(4):
+        site.wait(2_000)
+        if fail_over:
+            site.restart()
+    site.wait(100)
+    why = site.status("reco").why
+    assert len(site.kept("reco")) <= 6
+    assert why.blocked and "'log'" in why.message and "--discard-unread" in why.commands[0]
+    made = site.status("reco").committed
+    site.engine.context.record(r.OutputsDeleted(site.now, 0, r.pack(site.kept("reco"))))
+    site.until(lambda: site.status("reco").committed > made)
+    site.amend("reco", discard_unread=True)
+    site.settle()
+    assert not site.kept("reco")
+
+
+@pytest.mark.parametrize("reading", [{}, {"files_per_task": 10}, {"group_by": "all"}])
+def test_a_few_such_outputs_stop_no_production(reading):
+    site = with_a_log(20, reading)
+    site.settle()
+    assert len(site.kept("reco")) == 2
+
+
+def test_a_suspended_sum_does_not_let_a_group_pass_its_limit():
+    site = with_a_log(100, {"group_by": "all"})
+    site.tell("skim", "suspend")
+    site.wait(5_000)
+    assert len(site.kept("reco")) <= 6 and "it waits for skim" in site.status("reco").why.message
+    site.tell("skim", "resume")
+    site.settle()
+
+
+@known("journal/bugs/unread-file-lifts-group-outputs.md")
+def test_outputs_that_waited_for_a_sum_and_then_stay_are_within_the_limit():
+    site = with_a_log(1, {"group_by": "all"})
+    site.wait(5_000)
+    assert len(site.kept("reco")) <= 6
+
+
+@known("journal/bugs/unread-file-lifts-group-outputs.md")
+def test_read_outputs_that_a_dead_destination_lacks_count_towards_the_limit():
+    site = with_a_log(100, destination=Destination(url="/dead"))
+    site.wait(5_000)
+    assert len(site.kept("reco")) <= 6
+
+
 def test_a_failing_step_does_not_let_a_group_pass_its_limit():
     site = Works(40)
     site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))

@@ -32,8 +32,9 @@ _MayRemove = _MayDrop | r.OutputsGone | r.OutputsMoved
 class GroupRoom:
     """It counts one copy of each output, at its campaign's mean size."""
 
-    def __init__(self, context: Context) -> None:
-        self._context, self._catalog = context, context.catalog
+    def __init__(self, context: Context, leftovers: Callable[[Campaign], int]) -> None:
+        """`leftovers` counts a campaign's outputs that stay for a file which no step has read."""
+        self._context, self._catalog, self._leftovers = context, context.catalog, leftovers
         self._removed: dict[int, dict[int, int]] = {}  # by campaign, then by a page's first task
         self._stale: dict[int, set[int]] = {}  # likewise: pages to count again
         self._counted: dict[int, tuple[str, bool, int]] = {}  # by root: group, passing, bytes
@@ -160,14 +161,28 @@ class GroupRoom:
             return left_bytes
         has_begun = root.step or any(root.facts.counts[COMMITTED:])
         if (left_bytes > 0 or has_begun) and _has_a_working_step(root):
-            return math.inf
+            return 0 if self.leftovers_fill(root, left_bytes) else math.inf
         return left_bytes - sum(map(self.kept_bytes, root.family))
+
+    def leftovers_fill(self, root: Campaign, room_bytes: float) -> bool:
+        """Say whether its outputs that stay for an unread file take this much. Those that have yet
+        to be read are taken to stay as often as the others did.
+        """
+        if not (stayed := self._leftovers(root)):
+            return False
+        made = {member: sum(member.facts.counts[COMMITTED:]) for member in root.family}
+        made_bytes = sum([count * member.mean_output_bytes for member, count in made.items()])
+        kept_bytes = sum(map(self.kept_bytes, root.family))
+        stayed_bytes = stayed * made_bytes / sum(made.values())
+        odds = stayed_bytes / (stayed_bytes + made_bytes - kept_bytes)
+        return stayed_bytes + odds * (kept_bytes - stayed_bytes) >= room_bytes
 
 
 def _has_a_working_step(root: Campaign) -> bool:
     """Say whether a step that lets its outputs go has committed, or may need more to begin."""
     for reader, _ in consumers(root, root.facts.onlookers):
-        if (its := reader.spec.outputs_of) and not reader.ended:
+        is_going = not reader.ended and reader.facts.phase != r.Phase.SUSPENDED
+        if (its := reader.spec.outputs_of) and is_going:
             gathers = its.files_per_task or its.bytes_per_task or its.group_by
             needs_more = its.with_raw or (gathers and not reader.unfinished)
             if needs_more or any(reader.facts.counts[COMMITTED:]):

@@ -59,6 +59,14 @@ def for_its_group(context: Context, of: Observed, queue: TaskQueue) -> Why:
     commands = ways_to_room(of.group_room.largest(name))
     root = queue.campaign.root
     passes, has_quota = will_pass(root), of.group_room.quota_left(root) > 0
+    if passes and not has_quota and of.group_room.leftovers_fill(root, most_bytes - kept_bytes):
+        message = (
+            f"its intermediate outputs fill the limit of the group {name}, since they stay for "
+            f"files that no step reads, such as {of.production.leftovers(root)[1]!r}"
+        )
+        commands = [f"carousel amend {root.name} --discard-unread", *commands]
+        commands.append(f"carousel group set {name} --outputs SIZE")
+        return Why(limit="outputs", message=message, commands=commands, blocked=not queue.runs)
     if passes and not has_quota and kept_bytes < most_bytes:  # or else no step can run either
         steps = [it.name for it in root.readers if not it.ended]
         message = (
