@@ -5,6 +5,7 @@ import pytest
 from carousel.errors import Conflict, Unavailable
 from carousel.protocol import delivery as m
 from tests.support.deliveries import OWN, URL, Follower, Moving
+from tests.support.expected_failures import known, need
 
 OTHER = "s3://other"
 
@@ -67,3 +68,13 @@ def test_a_cursor_that_has_passed_a_forgotten_destination_is_refused(urls):
     site.restore(saved)
     with pytest.raises(Conflict, match="begin again with 0"):
         follower.standing()
+
+
+@known("journal/bugs/moved-redo-leaves-two-outputs-standing.md")
+def test_a_redo_that_has_moved_alone_is_still_called_superseded_where_its_campaign_delivers():
+    redo(site := Moving(path=OWN))
+    site.amend("fix", url=OTHER)
+    site.wait(500)
+    redo(site, name="fix2")
+    need(Follower(site).standing() == site.winners())
+    assert site.places[URL].standing() == site.winners()
