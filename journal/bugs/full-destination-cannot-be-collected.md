@@ -15,5 +15,10 @@ and is made again before any file or other manifest. On real processes, 20 outpu
 
 **Open** at a grid server, and at a store that is over its quota by more than the reserve. To remove files before their tombstones would cure both, but a restore that forgot the redo could then reinstate an output that is gone.
 
-A model tester showed on real processes that it is open too where only 0.4.0 has delivered, since only a delivery makes the reserve. That was not mended: every old destination would have to be written to at the upgrade, and one that is full by then would still have none.
+**Where only 0.4.0 has delivered** there was no reserve, since only a delivery makes one. A model tester showed that on real processes.
+Each leader now orders a delivery of nothing to each marked folder that has superseded outputs left (`tests/core/outputs/test_reserves.py`). A folder that filled after the upgrade then gave up all 6 such outputs, and before none.
+That costs one order for each such folder at each change of leader. It is tried once and raises no alarm, since the folder may be long out of use.
+
+It stays open for a folder that is full by the upgrade, or has no mark. It also does for an object store, where no mark tells whether the place is still in use.
+An empty file whose name is the tombstone would need no block. That was not built: it changes the manifests' format, and what a restore reads.
 `test_tombstones_find_room_in_a_full_folder_of_an_earlier_release` and `test_tombstones_find_room_at_a_full_site` are expected to fail.

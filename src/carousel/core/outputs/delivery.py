@@ -26,6 +26,7 @@ from carousel.core.outputs.needs import Need, Needs, Tasks
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet
 from carousel.core.outputs.readings import Reading
+from carousel.core.outputs.reserves import Reserves
 from carousel.core.outputs.room import UNDELIVERED_FRACTION, fills_its_part
 from carousel.core.peers.node import LiveNode
 from carousel.errors import BadInput
@@ -65,6 +66,7 @@ class Deliveries:
         for campaign in catalog.unsealed():
             self._open(campaign)
         replacement.resume(context)
+        self._reserves = Reserves(context, self._listeners)
 
     def _reopen(self, campaign: Campaign) -> None:
         """It may have been sealed, and then has no parts."""
