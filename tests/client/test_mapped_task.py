@@ -194,3 +194,83 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
         """
     function = notebook(textwrap.dedent(start) + cells)
     assert mapped(function) == function()
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        """
+        @dataclasses.dataclass(frozen=True)
+        class Channel:
+            number: int
+            def is_dead(self): return self in DEAD, self in Channel.HOT
+        DEAD, Channel.HOT = {Channel(1)}, {Channel(2): 3}
+        f = lambda: (Channel(1).is_dead(), Channel(2).is_dead())
+        """,
+        """
+        class Scale:
+            factor = 1
+            def __getstate__(self): return {"gain": 5}
+            def __setstate__(self, state): self.factor = 2 * state["gain"]
+            def relative(self): return self.factor / REFERENCE.factor
+        (REFERENCE := Scale()).factor = 10
+        f = lambda: Scale().relative()
+        """,
+        """
+        class Single:
+            only = None
+            def __new__(cls): cls.only = cls.only or object.__new__(cls); return cls.only
+            def __hash__(self): return 1
+        (ONE := Single()).gain = 2
+        f = lambda: (Single() is ONE, ONE.gain)
+        """,
+        pytest.param(
+            """
+            class Point(typing.NamedTuple):
+                x: int
+                y: int = 0
+                def dx(self): return self.x - ORIGIN.x
+            ORIGIN = Point(1, 2)
+            f = lambda: Point(5).dx()
+            """,
+            marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
+        ),
+        """
+        def make(total=0):
+            def add(x): nonlocal total; total += x
+            return add, lambda: total
+        add, take = make()
+        f = lambda: (add(2), take())
+        """,
+        """
+        class Detector: _gain = 2
+        class Barrel(Detector): pass
+        class Simulated: _gain = 1
+        class Both(Barrel, Simulated): _gain = 1
+        f = lambda: Both._gain
+        """,
+        pytest.param(
+            """
+            @dataclasses.dataclass(frozen=True, slots=True)
+            class Point:
+                x: int
+                def dx(self): return self.x - ORIGIN.x
+            ORIGIN = Point(1)
+            f = lambda: Point(5).dx()
+            """,
+            marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
+        ),
+    ],
+    ids=["keys", "state", "singleton", "tuple", "nonlocal", "override", "slots"],
+)
+def test_what_refers_to_each_other_is_put_together_as_it_was(mapped, cells):
+    function = notebook("import dataclasses, typing" + textwrap.dedent(cells))
+    try:
+        assert mapped(function) == function()
+    except (TypeError, pickle.UnpicklingError) as error:
+        raise AssertionError from error
+
+
+def test_a_submodule_that_only_inner_code_uses_is_sent():
+    function = notebook("import wsgiref.util\nf = lambda: lambda: wsgiref.util")
+    assert b"wsgiref.util" in mapped_task.pack(function)

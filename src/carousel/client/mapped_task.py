@@ -16,12 +16,17 @@ from abc import ABCMeta
 from enum import Enum
 from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
-from types import CodeType, FunctionType
+from types import CellType, CodeType, FunctionType
 from typing import Any
 
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID as KNOWN_CLASSES
-from cloudpickle.cloudpickle import _make_function, _make_skeleton_class, _make_skeleton_enum
+from cloudpickle.cloudpickle import (
+    _find_imported_submodules,
+    _make_function,
+    _make_skeleton_class,
+    _make_skeleton_enum,
+)
 
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
@@ -43,7 +48,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     A class keeps its slots and its order, and the members of an enumeration their attributes.
     """
 
-    sends_unnamed = True
+    def __init__(self, file: io.BufferedIOBase, sends_unnamed: bool = True) -> None:
+        super().__init__(file)
+        self._sends_unnamed = sends_unnamed
+        self._cells: dict[int, tuple[CellType, CellType]] = {}  # by id: each, and its new one
 
     def reducer_override(self, value: Any) -> Any:
         if id(value) in _MARKERS:  # which are compared by identity
@@ -65,9 +73,23 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             _restore_body(value, reduced[2][0])
             if _takes_slots(value):
                 reduced[1][3]["__slots__"] = value.__slots__
-        elif maker is _make_function and self.sends_unnamed:
-            reduced[2][1]["__globals__"] = _unnamed_globals(value) | reduced[2][1]["__globals__"]
+        elif maker is _make_function:
+            self._complete(value, reduced[2][1])
+            return maker, (*reduced[1][:-1], self._shared_cells(value)), *reduced[2:]
         return reduced
+
+    def _complete(self, function: FunctionType, state: dict[str, Any]) -> None:
+        """Add the globals and submodules that cloudpickle has missed."""
+        if self._sends_unnamed:
+            state["__globals__"] = _unnamed_globals(function) | state["__globals__"]
+        for code in _within(function.__code__.co_consts, CodeType):
+            found = _find_imported_submodules(code, state["__globals__"].values())
+            state["_cloudpickle_submodules"] += found
+
+    def _shared_cells(self, function: FunctionType) -> tuple[CellType, ...]:
+        """cloudpickle would give each function its own copy of a `nonlocal`."""
+        cells = function.__closure__ or ()
+        return tuple(self._cells.setdefault(id(cell), (cell, CellType()))[1] for cell in cells)
 
 
 class _SmallFile(io.BytesIO):
@@ -79,9 +101,8 @@ class _SmallFile(io.BytesIO):
 
 def _is_easy_to_send(value: Any) -> bool:
     """A text may only seem to name it, so it must not get the map refused."""
-    (pickler := _Pickler(_SmallFile())).sends_unnamed = False
     with contextlib.suppress(Exception):
-        pickler.dump(value)
+        _Pickler(_SmallFile(), sends_unnamed=False).dump(value)
         return True
     return False
 
@@ -134,7 +155,7 @@ def _restore_body(kind: type, body: dict[str, Any]) -> None:
     """cloudpickle sorts a class's attributes, and drops those that equal its bases'."""
     for name, it in vars(kind).items():
         is_repeated = any(name in vars(base) and vars(base)[name] is it for base in kind.__bases__)
-        if name in body or (is_repeated and not name.startswith("_")):
+        if name in body or is_repeated:
             body[name] = body.pop(name, it)
 
 
@@ -179,15 +200,27 @@ class Reader(pickle.Unpickler):
 
     cloudpickle would give them the task's copies of their methods, with the task's globals. It also
     makes spare classes, which a hook such as `__init_subclass__` would see.
+
+    An object in the globals of its own class's methods is built before the class has them. If that
+    would have used one, all is loaded a second time, with the classes whole.
     """
 
     def __init__(self, file: io.BufferedIOBase) -> None:
         super().__init__(file)
+        self._file, self._start = file, file.tell()
         self._new: dict[str, type] = {}
+        self._was_early = False
+        self.second: Reader | None = None
 
     def load(self) -> Any:
         try:
-            return super().load()
+            loaded = super().load()
+            if not self._was_early:
+                return loaded
+            self._file.seek(self._start)
+            self.second = Reader(self._file)
+            self.second._new = self._new
+            return pickle.Unpickler.load(self.second)
         except BaseException:
             for key in self._new:  # they may be half made
                 del KNOWN_CLASSES[key]
@@ -203,6 +236,9 @@ class Reader(pickle.Unpickler):
 
         def fill(kind: Any, state: Any) -> None:
             if kind in new.values():
+                if state[0].keys() & {"__hash__", "__setstate__"} and not self._was_early:
+                    built = set(map(type, self.memo.copy().values()))
+                    self._was_early = any(kind in it.__mro__ for it in built)
                 found(kind, state)
                 for member, attributes in state[1].items():
                     vars(kind[member]).update(attributes)
@@ -228,7 +264,7 @@ def unpack(sent: Path) -> Any:
     loaded = (reader := Reader(io.BytesIO(function))).load()
     _PARTS.clear()
     classes = set(map(id, KNOWN_CLASSES.values()))
-    for number, part in reader.memo.copy().items():
+    for number, part in (reader.second or reader).memo.copy().items():
         if id(part) in classes or _cannot_be_imported(part):
             _PARTS[number] = part
     return loaded
