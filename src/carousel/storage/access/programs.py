@@ -1,6 +1,7 @@
 """Runs the programs that `[tape]` names, with no terminal and no shell reading their words."""
 
 import asyncio
+import contextlib
 import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -9,6 +10,7 @@ from carousel import files
 from carousel.units import duration
 
 MAX_ERROR_CHARACTERS = 200
+_REAPING_TRIES, _REAPING_PAUSE_S = 1_000, 0.01
 _NOT_STARTED = (126, 127)
 # It runs its arguments, and kills their process group as soon as its own input closes. So a program
 # and its helpers end with a timeout, and also with a gateway that is killed.
@@ -65,5 +67,15 @@ async def run(
         if not status:
             return printed
         said = stderr.read().decode(errors="replace").strip("\0 \n").rpartition("\n")[2]
+    if status < 0:
+        await _reap(process.pid)
     outcome = "cannot start" if status in _NOT_STARTED else f"ended with status {status}"
     raise ProgramFailed(f"{what} {outcome}: {said[-MAX_ERROR_CHARACTERS:]}", status, printed)
+
+
+async def _reap(group: int) -> None:
+    """Collect what a killed shell has left. In a container with no init, those become ours."""
+    with contextlib.suppress(ChildProcessError):
+        for _ in range(_REAPING_TRIES):
+            if not os.waitpid(-group, os.WNOHANG)[0]:
+                await asyncio.sleep(_REAPING_PAUSE_S)
