@@ -39,8 +39,10 @@ A successor in a sound folder that was left, or in a whole copy of its folder, n
 
 - That any path which an output may have will do. A redo's may be plain, from before 0.4.0, where the first version lies, often with the same size. An output that went under `redone/` is now looked for only there.
 - That delivering again is unseen by others. It made an ended campaign `delivering` and then `done`, and hooks heard of a new end each time.
+- That a look stays true until its removal. It did not for [a `collect`](bugs/collect-removes-long-after-its-look.md), [a drop](bugs/drop-goes-by-an-old-look.md) or [a delete](bugs/delete-takes-outputs-read-during-its-look.md).
 
 ## Cost
 
 A delete of 2,500 outputs in a folder took 0.70, 0.65 and 0.71 s before, and takes 2.10, 1.56 and 2.17 s, in alternating runs at a load of about 10. With each path resolved first, it took 5 to 6 s.
+Paths [are resolved first](bugs/look-counts-file-in-bare-mount-point.md) after all. At a load of about 100, that took the delete from 3.66, 2.62 and 1.99 s to 4.47, 3.82 and 3.40 s.
 One more order in the protocol, and one record in the catalog. A dry run of `collect` counts outputs that the look may then spare.

@@ -82,6 +82,10 @@ def collect_a_whole_redo(trial: Trial) -> None:
     owners.command(council, c.Collect(campaign=name))
     if "failover" in trial.faults:
         trial.clock.after(2, trial._nemesis._strikes()["failover"])
+    place, unfinished = council.destinations.places["/last"], council.destinations.unfinished
+    council.destinations.unfinished = lambda: (
+        unfinished() if old.isdisjoint(place.files) else "superseded files not collected"
+    )
     trial.go_on()
     assert len(old) > 3 * courier.WINDOW_OUTPUTS
     assert old.isdisjoint(council.destinations.places["/last"].files)

@@ -28,7 +28,8 @@ class Sighting(NamedTuple):
     """The outcome of a look for the files of some tasks' delivered outputs."""
 
     seen: NDArray[np.bool_]  # for each of those tasks
-    trouble: str = ""  # why nothing is known of the others. With none, their files are not there
+    trouble: str = ""  # why nothing is known of the others. With none, their files are not there,
+    put_off: NDArray[np.bool_] | np.bool_ = np.False_  # unless the look had no time for them
 
 
 Heard = Callable[[Sighting], None]

@@ -1,15 +1,25 @@
 """Nothing is removed on the strength of a delivery unless its files have just been seen."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
 from carousel.core.catalog.records import TaskFlag
-from carousel.core.outputs import deletion, replacement
+from carousel.core.outputs import deletion, lookout, replacement
 from carousel.errors import Conflict
 from carousel.protocol import delivery as m
-from carousel.protocol.commands import Amend, Destination, Outcome, Route, SetHook, SettingsChange
+from carousel.protocol.commands import (
+    Amend,
+    Collect,
+    Destination,
+    Outcome,
+    Route,
+    SetHook,
+    SettingsChange,
+)
 from carousel.protocol.worker import OutputFile
-from tests.support.deliveries import OWN, URL, Moving
+from tests.support.deliveries import OWN, URL, Moving, destroy_holders
 from tests.support.expected_failures import known
 from tests.support.places import Place
 
@@ -22,9 +32,9 @@ def site_with_a_folder() -> Moving:
     return site
 
 
-def check_files(site: Moving):
+def check_files(site: Moving, name: str = "calib", tasks: int = 4):
     """Look as a plain delete does."""
-    outputs = [(site.catalog.campaign("calib").id, np.arange(4), np.ones(4))]
+    outputs = [(site.catalog.campaign(name).id, np.arange(tasks), np.ones(tasks))]
 
     def check(now, request, *part):
         deletion.check_files(site.engine.at(now).context, request, *part)
@@ -476,3 +486,192 @@ def test_a_delete_looks_for_a_superseded_output_until_it_has_a_successor():
     assert "task t0" in str(check_files(site))
     site.settle()
     assert isinstance(check_files(site), Outcome)
+
+
+@pytest.mark.parametrize("held_up", [m.RemoveFiles, m.WriteManifest])
+@pytest.mark.parametrize("lost", [0, 1, 4])
+def test_a_removal_that_comes_late_has_the_successors_seen_again(held_up, lost):
+    def carry_out(order):
+        if isinstance(order, m.RemoveFiles):
+            return m.OrderDone(order.token, "Read-only file system")
+        return late.append(order) or m.OrderDone(0)
+
+    site, late = Moving(path=OWN, drop=True), []
+    old = set((place := site.places[URL]).files)
+    site.redo("reco", range(4))
+    site.settle()
+    site.carry_out = lambda it: carry_out(it) if type(it) is held_up else Moving.carry_out(site, it)
+    site.command(Collect(campaign="reco"))
+    site.wait(5 if held_up is m.WriteManifest else 1_000)
+    for path in sorted(place.files.keys() - old)[:lost]:
+        del place.files[path]
+    del site.carry_out
+    for order in late:
+        site.engine.outputs.deliveries.answered(site.carry_out(order))
+    site.wait(200)
+    row = site.status("reco")
+    assert (len(old & set(place.files)), row.collects_stopped, row.uncollected) == (lost, lost, 0)
+    assert len({path.split("/")[0] for path in place.files}) == 4
+    assert not site.engine.outputs.deliveries.alarms()
+    (manifests,) = place.manifests.values()
+    assert sum(it.event == "collected" for its in manifests.values() for it in its) == 4
+    site.collect(unreplaced=True)
+    assert not old & set(place.files)
+
+
+def test_a_first_version_does_not_pass_for_a_third_that_has_a_plain_path_of_its_own():
+    site = Moving(path="{task}/{file}", drop=True)
+    site.redo("reco", [0])
+    site.settle()
+    site.redo("reco", [0], "again", seconds=1_000)
+    site.amend(path="{campaign}/{task}/{file}")
+    site.settle()
+    attempt = (files := site.places[URL].files).pop("again/t0/out")
+    assert not collected(site, "reco", URL)
+    files["again/t0/out"] = attempt
+    assert collected(site, "reco", URL) == 1
+
+
+def test_nor_does_it_pass_for_a_second_that_has_left_such_a_path():
+    site = Moving()
+    site.head("calib", destination=Destination(url=FOLDER, path="{task}/{file}"))
+    site.settle()
+    site.redo("calib", [0], seconds=1_000)
+    for path in "{campaign}/{task}/{file}", "{task}/{file}":
+        site.amend("calib", path=path)
+        site.settle()
+        site.wait(200)
+    assert isinstance(check_files(site, "fix", 1), Outcome)
+    lose_successors(site, FOLDER)
+    site.places[FOLDER].files["t0/out"] = site.catalog.campaign("calib").attempt_at[0]
+    assert isinstance(check_files(site, "fix", 1), Conflict)
+
+
+class Slow(Moving):
+    """Each output of `calib` has 100 files. A node takes 0.5 s for each that it looks for, and
+    answers for the outputs that it has got to in 3 s.
+    """
+
+    def __init__(self, **destination):
+        self.seen, self.missing, self.fails = [], set(), lambda: False
+        super().__init__()
+        self.head("calib", destination=Destination(url=FOLDER, **destination))
+
+    def _shape(self, name):
+        files = [OutputFile(f"{n}.dat", 1, bytes(32)) for n in range(100 if name == "calib" else 1)]
+        self.nodes.farm.scripts[name].files = lambda _: files
+
+    def carry_out(self, order):
+        if not isinstance(order, m.FindOutputs):
+            return super().carry_out(order)
+        answer, took_s = m.OrderDone(order.token, "it is away" * self.fails()), 0
+        for parcel in () if answer.outage else order.parcels:
+            if took_s < 3:
+                self.seen += (its := [(parcel.task, it.name) for it in parcel.files])
+                answer.found.append(self.missing.isdisjoint(its))
+                took_s += 0.5 * len(its)
+        then = partial(self.engine.outputs.deliveries.answered, answer)
+        self.engine.context.timers.set(self.now + took_s, then)
+        return m.OrderDone(0)
+
+
+@pytest.mark.parametrize("missing", [[], ["0.dat"], ["99.dat"]])
+def test_a_slow_store_with_large_outputs_refuses_only_a_delete_whose_files_it_lacks(missing):
+    (site := Slow()).settle()
+    site.missing = {("t3", name) for name in missing}
+    answer = check_files(site)
+    assert "task t3 is missing" in str(answer) if missing else isinstance(answer, Outcome)
+    assert missing or len(set(site.seen)) == 400 <= len(site.seen) < 450
+
+
+def test_a_drop_at_a_slow_store_does_not_wait_until_its_look_is_old():
+    site = Slow(drop=True)
+    site.step("skim", "calib", {"files_per_task": 400}, seconds=1_000)
+    site.until(lambda: ("t1", "50.dat") in site.seen)
+    assert site.kept("calib") == [1, 2, 3]
+    site.orders.clear()
+    site.wait(500)
+    assert not site.kept("calib") and not site.orders_of("DeliverOutputs")
+
+
+def test_nothing_is_dropped_by_a_look_that_ends_in_an_outage(monkeypatch):
+    monkeypatch.setattr(lookout, "ROUND_S", 1_000)
+    site = Slow(drop=True)
+    site.fails = lambda: ("t1", "50.dat") in site.seen
+    site.step("skim", "calib", {"files_per_task": 400}, seconds=1_000)
+    site.until(site.fails)
+    site.wait(500)
+    assert len(site.kept("calib")) == 4 and site.engine.outputs.deliveries.alarms()
+
+
+def test_a_delete_looks_for_outputs_that_a_step_may_read_before_it_is_carried_out():
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER))
+    site.step("skim", "calib", seconds=1_000)
+    site.until(lambda: site.status("calib").delivered == 4)
+    assert isinstance(check_files(site), Outcome)
+    del site.places[FOLDER].files["calib/t2/out"]
+    assert "task t2" in str(check_files(site))
+
+
+@pytest.mark.parametrize("back", [False, True])
+def test_an_output_that_is_lost_after_a_look_has_missed_it_counts_only_if_it_is_found(back):
+    site = Moving(settle=False, drop=True)
+    site.step("skim", "reco", seconds=1_000)
+    site.until(lambda: site.status("reco").delivered == 4)
+    attempt = (files := site.places[URL].files).pop("reco/t0/out")
+    site.holds = lambda it: isinstance(it, m.DeliverOutputs) and it.parcels[0].holders
+    site.until(lambda: site.status("reco").undelivered)
+    if back:
+        files["reco/t0/out"] = attempt
+    destroy_holders(site)
+    site.restart()
+    site.wait(5_000)
+    assert site.status("reco").ending == ("complete" if back else "incomplete")
+    assert site.status("reco").delivered == 3 + back
+
+
+def test_a_delete_looks_for_outputs_whose_nodes_may_return_before_it_is_carried_out():
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER))
+    site.settle()
+    for node in site.catalog.campaign("calib").holders[2]:
+        site.catalog.site.nodes[node].standing = "written_off"
+    del site.places[FOLDER].files["calib/t2/out"]
+    assert "task t2" in str(check_files(site))
+
+
+def test_a_new_folder_removes_no_intermediate_output_that_has_no_destination():
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER), intermediate=True)
+    site.step("skim", "calib", seconds=1_000)
+    site.until(lambda: site.status("calib").delivered == 4)
+    site.amend("calib", remove=True)
+    site.places[FOLDER] = Place(BLESSED)
+    replacement.Replacement(site.engine.context, f"{FOLDER}/", BLESSED).begin(
+        site.catalog.campaign("calib")
+    )
+    site.settle()
+    site.restart()
+    site.wait(200)
+    assert len(site.kept("calib")) == 4
+    site.amend("calib", url=FOLDER)
+    site.wait(200)
+    assert len(site.places[FOLDER].files) == 4 and not site.kept("calib")
+
+
+@pytest.mark.parametrize("running", [False, True])
+def test_nothing_advises_a_running_intermediate_campaign_to_do_without_a_destination(running):
+    site = site_with_a_folder()
+    seconds = [1, 1, 1, 10_000 if running else 1]
+    site.head("calib", seconds=seconds, destination=Destination(url=FOLDER), intermediate=True)
+    site.until(lambda: site.status("calib").delivered == 4 - running)
+    site.places[FOLDER].files.clear()
+    refusal = str(check_files(site))
+    assert "is missing" in refusal and ("--no-destination" in refusal) != running
+    site.dead.add("s3://new")
+    site.amend("calib", url="s3://new")
+    site.wait(100)
+    (alarm,) = site.engine.outputs.deliveries.alarms()
+    assert ("--no-destination" in alarm.commands[-1]) != running
+    assert ("from now on go" in site.amend("calib", remove=True).message) == running

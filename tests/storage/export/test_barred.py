@@ -57,6 +57,7 @@ async def test_no_file_goes_under_an_endpoint_that_is_open_to_fewer(tmp_path, mo
         for folder, groups in {"": ["a", "b"], "/closed": ["a"], "/open": ["*"]}.items():
             file.write(f'\n[[endpoint]]\nurl = "{url}{folder}"\ngroups = {groups}\n')
     monkeypatch.setattr(Endpoints, "open", lambda *_: Folder(tmp_path / "server"))
+    monkeypatch.setattr(Folder, "probe", lambda _: None, raising=False)
     async with rig_of(site) as rig:
         names = "closed/x", "open/x", "closed-not/x"
         parcels = [await parcel(rig, n, {name: b"x"}) for n, name in enumerate(names, 1)]

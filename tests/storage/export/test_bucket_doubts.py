@@ -21,7 +21,7 @@ from carousel.storage.export.place import PathClosed
 from tests.support import exports
 from tests.support.azure_blobs import Blobs
 from tests.support.export_races import URL, apart, write_of
-from tests.support.exports import LARGE, SMALL, arrived, deliver, packed, parcel, tree
+from tests.support.exports import LARGE, SMALL, arrived, deliver, find, packed, parcel, tree
 
 rig, bucket = exports.rig, exports.bucket
 
@@ -198,3 +198,18 @@ async def test_an_old_file_that_cannot_be_seen_still_has_to_go(rig, bucket, refu
         assert code in (await remove(rig, "x", "gone")).outage
         bucket.before = None
         assert not (await remove(rig, "x", "gone")).outage and not bucket.objects
+
+
+@pytest.mark.parametrize("trouble", TROUBLES)
+async def test_a_store_that_takes_no_write_shows_its_files_but_misses_none(rig, bucket, trouble):
+    async def refuse(method: str, _: str) -> None:
+        if method == "PUT":
+            raise TROUBLES[trouble]()
+
+    there, gone = packed(1, {"x": b"there"}), packed(2, {"y": b"gone"})
+    bucket.objects, bucket.before = {"x": b"there"}, refuse
+    async with bucket.up():
+        assert (await find(rig, URL, there)).found == [True]
+        assert (await find(rig, URL, there, gone)).outage
+        bucket.before = None
+        assert arrived(await deliver(rig, URL, await parcel(rig, 3, {"z": SMALL}))) == [3]

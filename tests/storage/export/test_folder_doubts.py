@@ -2,16 +2,19 @@
 
 import errno
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from carousel.core.outputs import parcels
 from carousel.errors import BadInput
 from carousel.protocol import delivery as m
 from carousel.protocol import destination
 from carousel.protocol.worker import Tree
+from carousel.storage import export
 from carousel.storage.export import folder
 from tests.support.expected_failures import known, need
-from tests.support.exports import SMALL, arrived, deliver, find, packed, parcel
+from tests.support.exports import SMALL, arrived, deliver, find, packed, parcel, tree
 from tests.support.exports import rig as rig
 
 
@@ -100,7 +103,7 @@ async def test_a_look_finds_a_share_with_no_mark_gone(rig, tmp_path):
     (out / m.MARKS / "old").mkdir(parents=True)
     assert await is_bare("old", share) and await is_bare("other") and not await is_bare("old")
     share.symlink_to(behind := share.rename(tmp_path / "behind-a-link"))
-    assert await is_bare("old", behind)
+    assert await is_bare("old", behind) and not await is_bare("old", tmp_path / "route")
 
 
 async def test_a_delivery_says_so_too(rig, tmp_path):
@@ -158,3 +161,41 @@ async def test_tombstones_find_room_in_a_full_folder_of_an_earlier_release(
     )
     answer = await rig.ask(lambda it: m.WriteManifest(it, str(out), "", "reco/1", 1, [entry]))
     assert not answer.outage
+
+
+async def test_a_file_in_a_bare_mount_point_is_not_seen(rig, tmp_path):
+    its = await parcel(rig, 1, {"a": SMALL}, "share/{file}")
+    await deliver(rig, out := tmp_path / "out", its)
+    assert (await find(rig, out, its, mounts=[str(tmp_path / "route")])).found == [True]
+    answer = await find(rig, out, its, mounts=[str(out / "share")])
+    assert "nothing mounted" in answer.outage and not answer.found
+
+
+@pytest.mark.parametrize(("each_s", "left"), [(0.9, 0), (1.1, 2)])
+async def test_a_removal_lapses_if_its_share_hangs(rig, tmp_path, monkeypatch, each_s, left):
+    def remove(*given, then=folder.Folder.remove):
+        then(*given)
+        clock[0] += each_s * 120
+
+    its = await parcel(rig, 1, dict.fromkeys("abc", SMALL), "{output_id}/{file}")
+    await deliver(rig, out := tmp_path / "out", its)
+    entries, clock = [parcels.entry("collected", its, its.templates)], [0.0]
+    monkeypatch.setattr(export, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    monkeypatch.setattr(folder.Folder, "remove", remove)
+    answer = await rig.ask(lambda token: m.RemoveFiles(token, str(out), "", entries))
+    assert len(tree(out)) == left and ("lapsed" in answer.outage) == bool(left)
+
+
+@pytest.mark.parametrize("code", [errno.EACCES, errno.EIO])
+async def test_one_folder_that_fails_keeps_no_other_from_being_seen(
+    rig, tmp_path, monkeypatch, code
+):
+    def lstat(path, then=Path.lstat):
+        if "1-id" in path.parts:
+            raise OSError(code, "it fails")
+        return then(path)
+
+    its = [await parcel(rig, n, {"a": SMALL}, "{output_id}/{file}") for n in (1, 2)]
+    await deliver(rig, out := tmp_path / "out", *its)
+    monkeypatch.setattr(Path, "lstat", lstat)
+    assert (await find(rig, out, *its)).found == [False, True]

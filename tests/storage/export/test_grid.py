@@ -348,6 +348,7 @@ async def test_a_late_move_at_a_redirector_leaves_the_delivered_file_alone(
     url = grid.add_endpoint(rig.site.folder, grid.enter_context(grid.server()))
     with contextlib.closing(Endpoints(rig.site.folder, "s1")) as endpoints:
         place = await asyncio.to_thread(endpoints.open, url)
+        await asyncio.to_thread(place.probe)
         with contextlib.suppress(Unavailable):
             await asyncio.to_thread(add, "s1")
     assert inodes == [(grid.out / "1-id/a").stat().st_ino] and tree(grid.out) == {"1-id/a": SMALL}
@@ -377,3 +378,16 @@ async def test_tombstones_find_room_at_a_full_site(rig, grid, monkeypatch):
     quota_bytes = used_bytes()
     monkeypatch.setattr(Dav, "put", put)
     assert not (await rig.ask(lambda n: m.WriteManifest(n, url, "", "r/1", 1, tombstones))).outage
+
+
+@both
+async def test_a_site_that_takes_no_write_still_shows_its_files(rig, grid, monkeypatch):
+    def put(*_: object) -> None:
+        raise Unavailable("no space left")
+
+    url, its = serve(grid, rig), packed(1, {"a": SMALL})
+    (grid.out / "a").write_bytes(SMALL)
+    for server in SERVERS.values():
+        monkeypatch.setattr(server, "put", put)
+    assert (await find(rig, url, its)).found == [True]
+    assert "no space" in (await find(rig, url, packed(2, {"b": SMALL}))).outage

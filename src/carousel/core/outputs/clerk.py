@@ -2,6 +2,7 @@
 
 It takes one batch at a time: it looks the outputs up, has their successors seen, posts their
 entries, and only once their tombstones are at the destination orders the removal of any files.
+Each such order, and each repeat of one, comes straight after a look of its own for the successors.
 
 A path with `{dataset}` may have changed since its delivery. For those, each `collect` begins with a
 pass over the manifests, which removes the files that they list at any other path. A campaign that
@@ -140,18 +141,8 @@ class Clerk:
             return
         if self._tombstones:
             if self.runner.free:
-                outlet, some = self._outlet, _one_removal(self._tombstones)
-                order = (
-                    outlet.url,
-                    outlet.mark,
-                    some,
-                    outlet.routes(self._campaign.destinations[-1]),
-                    self._context.catalog.site.mounts,
-                    self._campaign.destinations[-1].until == "on_tape",
-                )
-                self.runner.send(
-                    lambda token: RemoveFiles(token, *order), lambda _: self._removed(some)
-                )
+                self._busy = True
+                self._spare_last_versions(_one_removal(self._tombstones), self._remove)
         elif self._pass is not None:
             if self.runner.free:
                 where = self._outlet.url, self._outlet.mark, self._campaign.root.manifest_folder
@@ -216,6 +207,7 @@ class Clerk:
             lasts, self._heirs = set(tasks.tolist()), None
             spared = {it.task_id: it for it in entries if it.task_id in lasts}
             self._record(r.OutputsUnflagged, TaskFlag.DOOMED, [*spared.values()], "collected")
+            self._tombstones = [it for it in self._tombstones if it.task_id not in lasts]
             if rest := [it for it in entries if it.task_id not in lasts]:
                 then(rest)
             else:
@@ -321,6 +313,15 @@ class Clerk:
             record_listed(self._context, self._campaign, entries)
         self._record(r.OutputsFlagged, TaskFlag.RETRACTED, entries, "superseded", "collected")
         self._tombstones, self._of_the_pass = list(filter(_is_tombstone, entries)), False
+
+    def _remove(self, some: list[Entry]) -> None:
+        outlet, there = self._outlet, self._campaign.destinations[-1]
+        how = outlet.routes(there), self._context.catalog.site.mounts, there.until == "on_tape"
+        self._rested()
+        self.runner.send(
+            lambda token: RemoveFiles(token, outlet.url, outlet.mark, some, *how),
+            lambda _: self._removed(some),
+        )
 
     def _removed(self, tombstones: list[Entry]) -> None:
         del self._tombstones[: len(tombstones)]

@@ -261,13 +261,16 @@ class Courier:
             record_listed(self._context, self.campaign, entries)
         self.stir()
 
+    @property
+    def _awaited(self) -> bool:
+        """A step has yet to read what is delivered, and its turnover drops that."""
+        root = self.campaign.root
+        return bool(root.readers or root.spec.intermediate or root.supplies)
+
     def _record(self, tasks: Tasks) -> None:
         """Record these as delivered. One that was only looked for is dropped again."""
-        root = self.campaign.root
-        # A step has yet to read them, and its turnover drops them.
-        awaited = root.readers or root.spec.intermediate or root.supplies
         dropped = self.campaign.only_sought(tasks)
-        if self.destination.drop and not awaited:
+        if self.destination.drop and not self._awaited:
             dropped |= may_go_unasked(self._context.catalog, self.campaign, tasks, arrived=True)
         self._settle(tasks[dropped], SETTLED)
         self._settle(tasks[~dropped], TaskFlag.DELIVERED)
@@ -346,6 +349,8 @@ class Courier:
         restored = self._restored(lost)
         # No manifest says whether tape was asked for when it was written.
         listed = flagged(campaign, lost, TaskFlag.LISTED) & (not self.destination.tape_urls)
+        if self._awaited and (self.destination.drop or campaign.spec.intermediate):
+            listed &= restored  # the others may be owed since a look has missed their files
         if listed.any():
             self._record(lost[listed & restored])  # a manifest has said so since the backup
             self._settle(lost[listed & ~restored], TaskFlag.DELIVERED)  # not read back: no drop

@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import unreadable
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.succession import unreplaced
@@ -17,6 +16,7 @@ from carousel.core.outputs import retention
 from carousel.core.outputs.lookout import LOOK_OUTPUTS
 from carousel.core.outputs.needs import count_removed
 from carousel.core.outputs.owed import SETTLED, owed
+from carousel.core.outputs.redirect import may_make_intermediates
 from carousel.errors import Conflict
 from carousel.protocol.commands import DeleteOutputs, Outcome
 from carousel.units import count, size
@@ -53,19 +53,21 @@ def delivered_parts(catalog: Catalog, outputs: Sequence[Outputs]) -> Iterator[tu
 def check_files(
     context: Context, request: int, number: int, tasks: Tasks, tries: int = LOOKS
 ) -> None:
-    """Refuse a delete unless the files are seen of each of these outputs that it would take."""
+    """Refuse a delete unless the files are seen of each of these outputs that it may take. By the
+    end of all the looks, a step may have read any of them, or its nodes may have returned.
+    """
     member = context.catalog.campaigns[number]
-    going = retention.against_command(context.catalog, member, tasks, False).free
+    going = ~retention.against_command(context.catalog, member, tasks, False).undelivered
     going &= member.flags[tasks] & DROPPED == 0
-    tasks = tasks[going & ~unreadable(context.catalog, member, tasks)]
+    tasks = tasks[going & ~member.is_gone(tasks)]
 
     def heard(sighting: Sighting) -> None:
-        unseen = tasks[~sighting.seen]
-        if not len(unseen) or (sighting.trouble and tries > 1):
-            again = partial(check_files, context, request, number, unseen, tries - 1)
-            context.timers.set(context.now, again)
+        missed = tasks[~(sighting.seen | sighting.put_off)]
+        if not len(missed) or (sighting.trouble and tries > 1):
+            rest = tasks[~sighting.seen], tries - 1 if sighting.trouble else LOOKS
+            context.timers.set(context.now, partial(check_files, context, request, number, *rest))
         else:
-            context.ready.replies.append((request, _refusal(member, unseen, sighting.trouble)))
+            context.ready.replies.append((request, _refusal(member, missed, sighting.trouble)))
 
     if member.destination and len(tasks):
         # A superseded output does not follow its campaign to another place.
@@ -77,9 +79,16 @@ def check_files(
 
 def _refusal(member: Campaign, unseen: Tasks, trouble: str) -> Conflict:
     there, task = member.destinations[-1], member.tasks.names[int(unseen[0])]
-    cause = trouble or f"a file of task {task} is missing at {' or '.join(there.urls)}, or changed"
-    cure = "`--fetch DIR --unreplaced` saves them, since they are superseded"
-    if member.state[unseen[0]] == TaskState.COMMITTED:
+    urls = " or ".join(there.urls)
+    cause = trouble or f"a file of task {task} is missing at {urls}, or changed or unreadable"
+    if member.state[unseen[0]] != TaskState.COMMITTED:
+        cure = "`--fetch DIR --unreplaced` saves them, since they are superseded"
+    elif may_make_intermediates(member):
+        cure = (
+            "Missing files are delivered again once a step has read their outputs. For another "
+            f"place, `carousel amend {member.name} --destination URL`"
+        )
+    else:
         cure = (
             f"To deliver them again, `carousel amend {member.name} --no-destination`, and then "
             "give --destination again"

@@ -26,6 +26,7 @@ from carousel.core.outputs.needs import Need, Needs, Tasks
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet
 from carousel.core.outputs.readings import Reading
+from carousel.core.outputs.redirect import may_make_intermediates
 from carousel.core.outputs.reserves import Reserves
 from carousel.core.outputs.room import UNDELIVERED_FRACTION, fills_its_part
 from carousel.core.peers.node import LiveNode
@@ -323,6 +324,7 @@ class Deliveries:
     def _alarms(self, courier: Courier) -> list[Alarm]:
         name, url = courier.campaign.name, courier.destination.url
         amend, alarms = f"carousel amend {shlex.quote(name)}", []
+        give_up = () if may_make_intermediates(courier.campaign) else (f"{amend} --no-destination",)
         refused = courier.refused
         if refused and (
             refused := refused - courier.without_a_copy(Need.STRANDED, Need.MISSING)[1]
@@ -338,17 +340,16 @@ class Deliveries:
                 message += ". Move it away, or give each output paths of its own"
                 cures = [f"carousel retry {name}", f"{amend} --destination-path '{OWN_PATHS}'"]
                 del cures[1 + (courier.destination.path != OWN_PATHS) :]
-            cures.append(f"{amend} --no-destination")
-            alarms.append(Alarm("delivery_refused", name, message, tuple(cures)))
+            alarms.append(Alarm("delivery_refused", name, message, (*cures, *give_up)))
+        ways_out = f"{amend} --destination URL", *give_up
         if outage := self._outage(courier):
             message = f"deliveries of {name} to {url} fail, and are being tried again ({outage})"
-            ways_out = f"{amend} --destination URL", f"{amend} --no-destination"
             alarms.append(Alarm("delivery_failing", name, message, ways_out))
         elif outage := self._lookouts[courier.campaign.id].outage:
             message = (
                 f"the nodes keep what {name} has delivered, until its files are seen ({outage})"
             )
-            alarms.append(Alarm("delivery_failing", name, message, (f"{amend} --no-destination",)))
+            alarms.append(Alarm("delivery_failing", name, message, ways_out))
         if overdue := courier.archiving.overdue():
             message = (
                 f"{' or '.join(courier.destination.tape_urls)} has had the output of task "

@@ -5,13 +5,14 @@ That may be weeks after their delivery: once a step has read an output, by a del
 such removal first has a node see them. See journal/seen-before-removal.md.
 """
 
-from collections import deque
-from collections.abc import Callable
+from collections import Counter, deque
+from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import chain, compress
+from itertools import chain, compress, islice
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context, Heard, Sighting
@@ -21,11 +22,12 @@ from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import Outlet
 from carousel.protocol.commands import Destination
-from carousel.protocol.delivery import FindOutputs, OrderDone
+from carousel.protocol.delivery import FindOutputs, OrderDone, Parcel
+from carousel.protocol.worker import Tree
 
-LOOK_OUTPUTS = 2_000  # ask for no more in one look, so that what it has seen is still so at its end
-ORDER_OUTPUTS, ORDER_FILES = 500, 2_000  # an order ends with the output that passes either
-SLOWEST_FILE_S = 0.2  # adds to an order's time limit
+LOOK_OUTPUTS = 2_000  # ask for no more in one look
+ORDER_OUTPUTS, ORDER_FILES = 500, 2_000  # the most in one order
+ROUND_S = 30  # a slower look at one place tells what it has seen, while that is still so
 
 
 class _Look(NamedTuple):
@@ -54,6 +56,9 @@ class Lookout:
         self._places: list[Destination] = []  # that it has yet to finish with, from the last
         self._unseen: set[int] = set()  # its tasks
         self._untried: list[int] = []  # of those, at the place that it has come to; ascending
+        self._shown = Counter[int]()  # by task: how many of its first files were seen there
+        self._put_off: list[int] = []  # the tasks for which the round has had no time
+        self._began_at = context.now
         self._reading = False  # the ledger, or resting since that failed
         self._trouble = self._last_trouble = ""  # of this round, and of the one before
 
@@ -91,7 +96,8 @@ class Lookout:
 
     def _begin(self) -> None:
         waiting, anywhere = self._waiting, self._waiting[0].anywhere
-        self._unseen, self._trouble = set(), ""
+        self._unseen, self._put_off, self._trouble = set(), [], ""
+        self._began_at = self._context.now
         while waiting and waiting[0].anywhere == anywhere and len(self._unseen) < LOOK_OUTPUTS:
             self._round.append(look := waiting.popleft())
             self._unseen.update(look.tasks.tolist())
@@ -102,6 +108,7 @@ class Lookout:
 
     def _leave_place(self) -> None:
         self._places.pop()
+        self._shown.clear()
         if self._places and self._unseen:
             self._untried = sorted(self._unseen)
             return
@@ -109,7 +116,7 @@ class Lookout:
         self._last_trouble = self._trouble * bool(self._unseen)
         for tasks, then, _ in looks:
             seen = ~np.isin(tasks, unseen)
-            then(Sighting(seen, "" if seen.all() else self._trouble))
+            then(Sighting(seen, "" if seen.all() else self._trouble, np.isin(tasks, self._put_off)))
 
     def _read(self, commits: list[Commit] | str) -> None:
         context = self._context
@@ -129,17 +136,31 @@ class Lookout:
     def _order(self, commits: list[Commit]) -> None:
         catalog, there = self._context.catalog, self._places[-1]
         sought = parcels.as_delivered(catalog, self._campaign, commits, there.path)
+        files = list(islice(self._file_by_file(sought), ORDER_FILES))
         mark = self._outlet.mark * (there == self._present)
         how = there.until == "on_tape", self._outlet.routes(there), catalog.site.mounts
         self.runner.send(
-            lambda token: FindOutputs(token, there.url, mark, sought, *how),
-            partial(self._answered, [commit.task for commit in commits]),
-            SLOWEST_FILE_S * max(len(commit.files) for commit in commits),
+            lambda token: FindOutputs(token, there.url, mark, files, *how),
+            partial(self._answered, commits, [it.key.task for it in files]),
         )
 
-    def _answered(self, tasks: list[int], answer: OrderDone) -> None:
-        self._unseen.difference_update(compress(tasks, answer.found))
-        self._untried = sorted(set(self._untried).difference(tasks[: len(answer.found)]))
+    def _file_by_file(self, sought: list[Parcel]) -> Iterator[Parcel]:
+        """Give a parcel for each file that is left. A node answers for as many as it has time for,
+        so no output is too large for an order's time limit.
+        """
+        for parcel in sought:
+            for at in range(self._shown[parcel.key.task], len(parcel.files) or 1):
+                yield replace(parcel, files=parcel.files[at : at + 1], tree=Tree())
+
+    def _answered(self, commits: list[Commit], tasks: list[int], answer: OrderDone) -> None:
+        self._shown.update(compress(tasks, answer.found))
+        whole = {it.task for it in commits if self._shown[it.task] == (len(it.files) or 1)}
+        tried = whole.union(compress(tasks, (not found for found in answer.found)))
+        self._unseen -= whole
+        self._untried = sorted(set(self._untried) - tried)
+        late = self._context.now > self._began_at + ROUND_S
+        if late and tried and not any(look.anywhere for look in self._round):
+            self._put_off, self._untried = self._untried, []
 
     def _failed(self, replaced: str) -> None:
         """Only the present place is waited for, if it has got anything: others may be given up."""

@@ -52,12 +52,8 @@ class OrderRunner:
     def free(self) -> bool:
         return not (self._under_way or self._resting)
 
-    def send(
-        self, make: Callable[[int], Order], then: Callable[[Any], None], extra_s: float = 0
-    ) -> None:
-        """`make` gets the order's token, and `then` its answer, unless it fails. `extra_s` adds to
-        its time limit.
-        """
+    def send(self, make: Callable[[int], Order], then: Callable[[Any], None]) -> None:
+        """`make` gets the order's token, and `then` its answer, unless it fails."""
         context = self._context
         nodes = [node for node in context.nodes if node.peer is not None]
         nodes = [node for node in nodes if node.up and node.presence.answers] or nodes
@@ -65,14 +61,14 @@ class OrderRunner:
         if node is None:
             self._rest("")
         else:
-            self._give(_UnderWay(make(token), node, then, []), extra_s)
+            self._give(_UnderWay(make(token), node, then, []))
 
-    def _give(self, it: _UnderWay, extra_s: float = 0) -> None:
+    def _give(self, it: _UnderWay) -> None:
         context = self._context
         self._under_way, self._listeners[it.order.token] = it, partial(self._answered, it)
         if it.node.peer is not None:
             context.send(it.node.peer, it.order)
-        context.timers.set(context.now + self._limit_s + extra_s, self._overdue)
+        context.timers.set(context.now + self._limit_s, self._overdue)
 
     def gone(self, node: LiveNode) -> None:
         if self._under_way and self._under_way.node is node:

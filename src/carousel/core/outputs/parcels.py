@@ -127,11 +127,23 @@ def as_delivered(
     for parcel in (packed := parcels(catalog, campaign, commits, template)):
         _add_former_datasets(catalog, campaign, parcel)
         parcel.templates += filter(None, [parcel.detour])
-        flags = int(campaign.flags[parcel.key.task])
-        aside = flags & (TaskFlag.AT_OWN_PATH | TaskFlag.ONCE_DELIVERED)
-        if len(parcel.templates) > 1 and aside and not flags & TaskFlag.AT_PLAIN_PATH:
+        if len(parcel.templates) > 1 and _went_aside(campaign, parcel):
             parcel.templates.remove(template)
     return packed
+
+
+def _went_aside(campaign: Campaign, parcel: Parcel) -> bool:
+    """Tell whether an output with a path under REDONE cannot be trusted to have the plain one.
+
+    The flags do not say which template they are of. Only a release before 0.4.0 put a remade output
+    at its predecessor's path, and a flag shows that only if no template gives it a plain path now.
+    """
+    task = np.array([parcel.key.task])
+    flags = int(campaign.flags[parcel.key.task])
+    if not flags & TaskFlag.AT_PLAIN_PATH:
+        return bool(flags & (TaskFlag.AT_OWN_PATH | TaskFlag.ONCE_DELIVERED))
+    plain = {it.path for it in campaign.destinations if "{output_id}" not in it.path}
+    return not parcel.detour and not all(_remade(campaign, task, it)[0] for it in plain)
 
 
 def _add_former_datasets(catalog: Catalog, campaign: Campaign, parcel: Parcel) -> None:

@@ -76,6 +76,8 @@ def change_destination(
     stops = f"; `collect` stops, with {count(spared, 'output')} left to remove" * bool(spared)
     if change.remove:
         stay = f"; what it has not delivered stays on the nodes ({count(waiting, 'output')})"
+        unkept = "; intermediate outputs that commit from now on go undelivered, once read"
+        stops = unkept * may_make_intermediates(campaign) + stops
         return f"{campaign.name} has no destination" + stay * bool(waiting) + stops, records
     parts = [f"{campaign.name} delivers to {after[0][1]}"]
     if anew:
@@ -90,6 +92,12 @@ def change_destination(
             "only a `redo` makes those again"
         )
     return "; ".join(parts) + stops, records
+
+
+def may_make_intermediates(campaign: Campaign) -> bool:
+    """Tell whether outputs may yet commit that only a destination would keep."""
+    running = (it for it in campaign.with_its_redos if not it.ended)
+    return campaign.root.spec.intermediate and any(it.spec.intermediate for it in running)
 
 
 def replace_folder(now: float, root: Campaign, place: str, mark: str) -> list[r.Record]:

@@ -61,10 +61,14 @@ def may_go_unasked(
         last &= versions.states(versions.keys(member, rows)) != TaskState.COMMITTED
     # A restore may have forgotten that the order was taken back, or that another step came.
     doubted = member.attempt[rows] < member.root.facts.spared_floor
-    kept = ~delivered & (doubted | (valid & flagged(member, rows, TaskFlag.KEPT)))
-    # With no destination, nobody can look for the files.
-    kept |= valid & delivered & (unvouched(member) or not member.destination)
+    kept = (~delivered & doubted) | (valid & has_lost_its_destination(member, rows))
     return np.asarray(_retained(member, rows, delivered, last, passed).free & ~kept)
+
+
+def has_lost_its_destination(member: Campaign, rows: Ints) -> Mask:
+    """Tell which of these outputs were ever owed to one, if there is none to see them at."""
+    ever = TaskFlag.KEPT | TaskFlag.DELIVERED | TaskFlag.ONCE_DELIVERED
+    return flagged(member, rows, ever) & (not member.destination)
 
 
 def _retained(

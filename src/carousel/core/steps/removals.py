@@ -11,7 +11,8 @@ from carousel.core.catalog.claims import claimed_by, consumed_by, consumers, liv
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints
-from carousel.core.steps.turnover import DELIVERED, DROPPED, KEPT, is_intermediate, on_the_nodes
+from carousel.core.outputs.retention import has_lost_its_destination
+from carousel.core.steps.turnover import DELIVERED, DROPPED, is_intermediate, on_the_nodes
 from carousel.units import count
 
 
@@ -85,7 +86,9 @@ def _going(supposed: _Supposed, member: Campaign) -> Ints:
     for reader, step in consumers(root, supposed.onlookers):
         if reader is not cancelled:
             going |= consumed_by(reader, step, keys)
-    going &= flags & DELIVERED > 0 if member.destination else flags & (KEPT | DELIVERED) == 0
+    going &= (
+        flags & DELIVERED > 0 if member.destination else ~has_lost_its_destination(member, rows)
+    )
     for reader, step in live_readers(root):
         patterns = bool(reader.spec.outputs_of and reader.spec.outputs_of.files)
         if reader is supposed.step:  # what it does not claim now does not go by its doing

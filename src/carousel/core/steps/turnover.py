@@ -41,7 +41,6 @@ SCAN_KEYS = 1 << 17
 LOOK_AGAIN_S = 5.0
 SETTLE_S = EXCUSE_EVERY_S = 5.0  # a waiting attempt tries the nodes again several times meanwhile
 DROPPED, DELIVERED = np.uint8(TaskFlag.DROPPED), np.uint8(TaskFlag.DELIVERED)
-KEPT = np.uint8(TaskFlag.KEPT)
 
 
 def is_intermediate(member: Campaign) -> bool:
@@ -208,7 +207,7 @@ class Turnover:
         self._sought.reach(self.root.versions.count)[keys] = False
         # After a redo, a key may stand for another output than the one that was looked for.
         known = member.state[rows] == TaskState.COMMITTED
-        known &= sighting.seen | (not sighting.trouble)
+        known &= ~sighting.put_off & (not sighting.trouble)  # an outage may have taken seen files
         self._due.append(keys[~known])
         for seen in (True, False):
             if len(its := keys[known & (sighting.seen == seen)]):

@@ -47,6 +47,7 @@ PARCELS_AT_ONCE = 4  # of one order
 LOOKS_AT_ONCE = 16  # likewise, where no bytes move
 MOUNT_PATIENCE_S = 5
 TIDY_EVERY_S = 10
+STALL_S = 120  # a removal that is held up for so long lapses, since the look before it is old
 
 
 class _Work:
@@ -114,14 +115,17 @@ class Exporter:
         It stops once `wanted` is false, since a later leader gives the work anew.
         """
         known = () if isinstance(order, m.WriteManifest | m.ReadManifests) else order.mounts
+        stepped_at = time.monotonic()
 
         def goes_on() -> bool:
-            return wanted() and not self._stopping.is_set()
+            nonlocal stepped_at
+            holds, now = wanted() and not self._stopping.is_set(), time.monotonic()
+            stalled, stepped_at = now > stepped_at + STALL_S, now
+            return holds and not (stalled and isinstance(order, m.RemoveFiles))
 
         drops = isinstance(order, m.DeliverOutputs) and order.drops
-        work = _Work(
-            order, lambda it: Job(it, self._open(it.url, known), goes_on, self._sums, drops)
-        )
+        opening = partial(self._open, known_mounts=known, to_look=isinstance(order, m.FindOutputs))
+        work = _Work(order, lambda it: Job(it, opening(it.url), goes_on, self._sums, drops))
         delivery = m.OutputsDelivered(order.token, [])
         answer = delivery if isinstance(order, m.DeliverOutputs) else m.OrderDone(order.token)
         try:
@@ -325,16 +329,21 @@ class Exporter:
         mounted.resolve(self._archives, lambda _, real: barred.append(real), MOUNT_PATIENCE_S)
         return barred
 
-    def _open(self, url: str, known_mounts: Sequence[str] = ()) -> Place:
+    def _open(self, url: str, known_mounts: Sequence[str] = (), to_look: bool = False) -> Place:
+        """A place that takes no write, since it is full or closed, can still show its files."""
         if folder := destination.folder_of(url):
             return Folder(folder, self._barred, known_mounts)
         with (probing := self._opening.setdefault(url, threading.Lock())):
-            place = self._probed.get(url) or (
+            if known := self._probed.get(url):
+                return known
+            place = (
                 self._endpoints.open(url)
                 if is_grid(url)
                 else Bucket(_store(url), self._node, probing)
             )
-            self._probed[url] = place
+            with contextlib.suppress(*[Unavailable, Conflict] * to_look):
+                place.probe()
+                self._probed[url] = place
         return place
 
     def _tidy(self, name: str, place: Place | None = None) -> None:

@@ -34,19 +34,22 @@ _PROBE = b"a storage node is checking that it can deliver here"
 
 
 class Bucket:
-    """Opening it tries each right that delivery needs, so that a missing one is named."""
+    """It is good only for a look until it has been probed."""
 
     def __init__(self, store: Store, node: str, probing: "threading.Lock | None" = None) -> None:
-        """Whoever else uses this node's test object holds `probing`, as does the caller now."""
+        """Whoever else uses this node's test object holds `probing`, as must `probe`'s caller."""
         self._store, self._probe = store, f".carousel-{node}.probe"
         self._probing = probing or threading.Lock()
         self._hides = True  # without the right to list a bucket, S3 denies a key that it lacks
         self._written = ""  # the path of the latest file
         self._guards_uploads: bool | None = None  # until a file needs that
+
+    def probe(self) -> None:
+        """Try each right that delivery needs, so that a missing one is named."""
         with self._test_object():
-            self._guards_puts = not store.put(self._probe, _PROBE)
+            self._guards_puts = not self._store.put(self._probe, _PROBE)
         with contextlib.suppress(Denied):
-            self._hides = store.get(self._probe) is not None
+            self._hides = self._store.get(self._probe) is not None
 
     @contextlib.contextmanager
     def _test_object(self) -> Iterator[None]:

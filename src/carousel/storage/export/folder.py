@@ -248,11 +248,10 @@ class Folder:
         return True
 
     def shows(self, path: str, size: int) -> bool:
-        with _absence():
-            found = (self.root / path).lstat()
-            if stat.S_ISREG(found.st_mode) and found.st_size == size:
-                return True
-        self._target(path)  # which raises if the path leads to a share that is away
+        """An error may be this path's alone. A check of the mark tells, after any miss."""
+        with contextlib.suppress(OSError):
+            found = self._target(path).lstat()
+            return stat.S_ISREG(found.st_mode) and found.st_size == size
         return False
 
     def sha256(self, path: str) -> bytes | None:

@@ -32,15 +32,20 @@ _PROBE = b"a storage node is checking that it can deliver here"
 
 
 class GridFolder:
-    """Opening it tries each right that delivery needs, and learns how the server moves a file."""
+    """It is good only for a look until it has been probed."""
 
     def __init__(self, server: GridServer, folder: str, node: str, one_namespace: bool) -> None:
         """The `folder` is under the server's endpoint, and is empty or ends with a slash."""
         self._server, self._folder, self._node = server, folder, node
-        self._make_folder(folder.rstrip("/"))
+        self._one_namespace = one_namespace
+
+    def probe(self) -> None:
+        """Try each right that delivery needs, and learn how the server moves a file."""
+        server = self._server
+        self._make_folder(self._folder.rstrip("/"))
         with self._test_file() as first, self._test_file() as second:
             server.learn(first)
-            self._split = not one_namespace and server.is_redirector(first)
+            self._split = not self._one_namespace and server.is_redirector(first)
             self._spares_files = not (self._split or server.move(first, second))
 
     @cached_property

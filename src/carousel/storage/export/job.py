@@ -12,7 +12,7 @@ from carousel.protocol import paths
 from carousel.storage.export.bucket import Bucket
 from carousel.storage.export.folder import Folder
 from carousel.storage.export.grid import GridFolder
-from carousel.storage.export.place import Place, Unguarded, Write
+from carousel.storage.export.place import PathClosed, Place, Unguarded, Write
 from carousel.storage.export.tape_folder import TapeFolder
 
 
@@ -109,7 +109,7 @@ class Job:
         place = self._tape or self.place
         for path, file in zip(paths.paths_of(parcel, template), parcel.files, strict=True):
             self.check_wanted()
-            with contextlib.suppress(Conflict):  # no file can be there
+            with contextlib.suppress(Conflict, PathClosed):  # which holds up no other output
                 if place.shows(path, file.size):
                     continue
             return False
