@@ -578,6 +578,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [abandon-in-parent-deletes-unread-outputs](abandon-in-parent-deletes-unread-outputs.md) | Giving up one task of a parent deleted the outputs that a `with_raw` step had yet to read |
 | [abandoned-requests-keep-their-room](abandoned-requests-keep-their-room.md) | Ended requests counted against their owner's room |
 | [accepted-file-is-refused-after-upgrade](accepted-file-is-refused-after-upgrade.md) | A repeat of a campaign that 0.4.0 had accepted was refused after the upgrade |
+| [add-omits-open-campaigns-in-failover](add-omits-open-campaigns-in-failover.md) | In a failover, `inventory add` succeeded and was silent about open campaigns |
 | [added-coordinators-are-never-learnt](added-coordinators-are-never-learnt.md) | After one coordinator became three, running nodes knew only the first |
 | [added-node-puts-both-copies-on-one-machine](added-node-puts-both-copies-on-one-machine.md) | After `node add --rack`, both copies of outputs went to one machine |
 | [added-table-forgets-its-estimates](added-table-forgets-its-estimates.md) | A listed table that was added to another cluster lost its mark of estimates |
@@ -586,6 +587,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [amend-and-back-disables-collect](amend-and-back-disables-collect.md) | After a move and a move back, `collect` never removed dropped outputs |
 | [amend-back-removes-files-that-collect-left](amend-back-removes-files-that-collect-left.md) | A move back to an earlier folder removed the files that `collect` was to leave there |
 | [amend-mixes-up-delivered-files](amend-mixes-up-delivered-files.md) | A delivered file got another's bytes when two URLs led to one folder |
+| [amend-names-two-revisions](amend-names-two-revisions.md) | The answer of `amend` named two revisions |
 | [amend-until-on-tape-drops-routed-files](amend-until-on-tape-drops-routed-files.md) | `amend --until on_tape --drop` dropped routed outputs that were not on tape |
 | [amend-with-env-keeps-withdrawn-script](amend-with-env-keeps-withdrawn-script.md) | After `amend --script --env`, a running redo kept the bad script under a new number |
 | [answered-retry-is-lost-in-failover](answered-retry-is-lost-in-failover.md) | A `retry` that had been answered was lost in a failover |
@@ -610,8 +612,11 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [collect-before-the-cure-takes-last-version](collect-before-the-cure-takes-last-version.md) | A `collect` that was the first to meet a dead folder removed last versions |
 | [collect-ends-at-copied-folder](collect-ends-at-copied-folder.md) | `collect` exited with 0 and removed nothing, at a folder that had been copied |
 | [collect-exits-0-after-a-move](collect-exits-0-after-a-move.md) | `collect` exited with 0 though a move had stopped it |
+| [collect-leaves-files-of-absent-data-server](collect-leaves-files-of-absent-data-server.md) | `collect` leaves the files of an absent data server, and says that they have left |
 | [collect-refuses-after-an-earlier-move](collect-refuses-after-an-earlier-move.md) | `collect` refused sound successors of a step that had once had another folder |
+| [collect-removes-long-after-its-look](collect-removes-long-after-its-look.md) | `collect` removed last versions long after it had seen their successors |
 | [collect-skips-offline-files](collect-skips-offline-files.md) | `collect` left offline files on tape, and called them collected |
+| [collect-takes-first-version-for-successor](collect-takes-first-version-for-successor.md) | A first version passed for a lost third, once `path` had been changed |
 | [collect-takes-last-version-after-replacement](collect-takes-last-version-after-replacement.md) | `collect` removed a task's last version, whose successor had gone to a dead folder |
 | [companion-is-not-beside-its-file](companion-is-not-beside-its-file.md) | An input's index or log was not beside it on the worker |
 | [conda-python-runs-no-hook](conda-python-runs-no-hook.md) | Command hooks called a function that conda-forge's Python lacks |
@@ -626,6 +631,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [cramped-salvage-calls-outputs-lost](cramped-salvage-calls-outputs-lost.md) | Outputs that a salvage had no room for were called lost |
 | [crashed-store-leaves-cut-files-in-the-way](crashed-store-leaves-cut-files-in-the-way.md) | A cut-off file that a killed rclone left held its campaign |
 | [ctrl-c-is-ignored-after-submit](ctrl-c-is-ignored-after-submit.md) | Ctrl-C did not end a wait in a process that had submitted |
+| [cure-loses-outputs-of-running-intermediate](cure-loses-outputs-of-running-intermediate.md) | A refused delete's advice cost a running campaign outputs |
 | [cure-of-share-below-collects-last-version](cure-of-share-below-collects-last-version.md) | A second `collect` took the last versions after a share below the destination had died |
 | [cure-removes-last-intermediate-copies](cure-removes-last-intermediate-copies.md) | `amend --no-destination` removed the last copies of intermediate outputs |
 | [cursor-misses-redo-after-move](cursor-misses-redo-after-move.md) | After a move, no manifest told of a redo until a new output was delivered |
@@ -646,12 +652,15 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [declared-function-breaks-under-sh](declared-function-breaks-under-sh.md) | A script's function failed when it was handed to `sh` |
 | [defer-loses-its-sweep-in-failover](defer-loses-its-sweep-in-failover.md) | The sweep that `defer` gives was lost in a failover |
 | [delete-across-restore-takes-unfetched](delete-across-restore-takes-unfetched.md) | `--fetch --delete` across a restore deleted outputs that it had never fetched |
+| [delete-takes-outputs-read-during-its-look](delete-takes-outputs-read-during-its-look.md) | A delete took last copies that a step let go of while it ran |
 | [delete-takes-unreplaced-without-look](delete-takes-unreplaced-without-look.md) | A delete took superseded last versions whose folder had died |
 | [delivered-output-on-an-absent-node-is-in-no-count](delivered-output-on-an-absent-node-is-in-no-count.md) | A delivered output whose last copy was on a written-off node was in no count |
 | [detail-tells-of-uncommitted-campaign](detail-tells-of-uncommitted-campaign.md) | `detail` told of a campaign that never became durable |
 | [detour-to-a-dead-library](detour-to-a-dead-library.md) | A failing file was turned to a library that was out |
 | [doomed-attempt-hangs](doomed-attempt-hangs.md) | An attempt that could no longer commit ran for ever |
 | [double-star-skips-top-folder](double-star-skips-top-folder.md) | A pattern with `**/` left out the files in no subfolder |
+| [drained-holders-late-move-replaces-file](drained-holders-late-move-replaces-file.md) | At a redirector, the late move of a drained node could replace a delivered file |
+| [drop-goes-by-an-old-look](drop-goes-by-an-old-look.md) | A drop could go by a look that was hours old |
 | [dry-run-locks-the-old-release-out](dry-run-locks-the-old-release-out.md) | `restore --dry-run` made an earlier release refuse its own folder |
 | [emptied-file-waits-for-ever](emptied-file-waits-for-ever.md) | A file that the site's crash left empty waited for tape for ever |
 | [empty-database-before-head-fails](empty-database-before-head-fails.md) | A sound stage before `\| head` fails if it has an empty output open for reading and writing |
@@ -702,6 +711,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [front-404-leaks-pins](front-404-leaks-pins.md) | A front's 404 passed for the site's word |
 | [front-with-empty-json-leaks-pins](front-with-empty-json-leaks-pins.md) | A front that answered `200 {}` made the gateway forget its pins |
 | [frozen-pilot-commits-cut-output](frozen-pilot-commits-cut-output.md) | A pilot that its cgroup's freezer paused committed a cut output |
+| [full-bucket-refuses-delete](full-bucket-refuses-delete.md) | A bucket over its quota refused a sound delete |
 | [full-destination-cannot-be-collected](full-destination-cannot-be-collected.md) | `collect` freed nothing at a full folder |
 | [full-folder-one-large-output-stops-collect](full-folder-one-large-output-stops-collect.md) | One output with very many files stopped `collect` at a full folder |
 | [full-folder-reserve-goes-to-dead-intents](full-folder-reserve-goes-to-dead-intents.md) | Intents of manifests that did not fit used up a full folder's reserve |
@@ -711,6 +721,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [function-commits-before-finalizers](function-commits-before-finalizers.md) | A function's output committed before its writer's finalizer had run |
 | [function-commits-before-generators-finally](function-commits-before-generators-finally.md) | A function's output was taken before a kept generator's `finally` |
 | [function-keeps-imports-default](function-keeps-imports-default.md) | A default that a module set at its import outranked each task's own variable |
+| [gateway-as-pid-1-gathers-zombies](gateway-as-pid-1-gathers-zombies.md) | A gateway with no init gathered zombies behind an XRootD redirector |
 | [given-up-attempt-loses-temporary-code](given-up-attempt-loses-temporary-code.md) | An attempt was ended before it could exit with its temporary code |
 | [half-copied-secrets-are-taken-up](half-copied-secrets-are-taken-up.md) | A node that had got `ROLE.token` and not `ROLE.earlier` showed a token that no server knew |
 | [hand-over-stops-before-collect-ends](hand-over-stops-before-collect-ends.md) | The guide's hand-over shut the cluster down while `collect` was at work |
@@ -760,30 +771,41 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [lone-coordinator-commits-onto-broken-log](lone-coordinator-commits-onto-broken-log.md) | A single coordinator knew that its log was damaged, and went on acknowledging entries |
 | [long-destination-path-cuts-off-storage](long-destination-path-cuts-off-storage.md) | One owner's long `destination.path` cut the storage nodes off |
 | [long-scratch-skips-functions-atexit](long-scratch-skips-functions-atexit.md) | On a long scratch, a function committed without what its sent module's `atexit` writes |
+| [look-counts-file-in-bare-mount-point](look-counts-file-in-bare-mount-point.md) | A file in a bare mount point passed for a delivered one |
 | [lost-mark-fails-for-last-manifest](lost-mark-fails-for-last-manifest.md) | `NUMBER.lost` did not help if the lost manifest was the last |
 | [lustre-takes-52-files-at-most](lustre-takes-52-files-at-most.md) | The Lustre script released nothing past 52 files |
 | [many-engines-end-each-others-loops](many-engines-end-each-others-loops.md) | Many loops over leases ended each other with `TooFast` |
 | [many-owners-waits-give-up](many-owners-waits-give-up.md) | Owners' waits used up one common rate, and gave up |
+| [map-breaks-dataclass-defaults](map-breaks-dataclass-defaults.md) | A notebook's dataclass had false defaults in a task |
+| [map-builds-objects-of-half-made-class](map-builds-objects-of-half-made-class.md) | A task built a notebook's objects before their class had its methods |
 | [map-cannot-read-results-with-slots](map-cannot-read-results-with-slots.md) | `results()` could not read a dataclass with slots |
 | [map-cannot-send-cached-function](map-cannot-send-cached-function.md) | `map` could not run a notebook's function that has `functools.cache` |
 | [map-cannot-use-a-pool](map-cannot-use-a-pool.md) | A mapped function could not give the caller's other functions to a `multiprocessing.Pool` |
 | [map-drops-cached-functions-attributes](map-drops-cached-functions-attributes.md) | A cached function lost its attributes on the way to a task |
+| [map-drops-override-and-submodule](map-drops-override-and-submodule.md) | A task lacked a class's override, and a submodule |
+| [map-drops-subclasses](map-drops-subclasses.md) | Cuts that a mapped function looked for were missing in its task |
 | [map-enum-loses-its-members-attributes](map-enum-loses-its-members-attributes.md) | An enumeration reached a map's task without its members' attributes |
 | [map-enum-with-own-new-gets-wrong-values](map-enum-with-own-new-gets-wrong-values.md) | An enumeration with its own `__new__` had other numbers in a map's task |
 | [map-gives-up-on-run-of-bad-files](map-gives-up-on-run-of-bad-files.md) | A run of bad files cancelled a map, or cut its partial results short |
 | [map-is-cancelled-by-two-bad-hosts](map-is-cancelled-by-two-bad-hosts.md) | Two idle bad hosts got a sound map cancelled |
+| [map-omits-global-of-listed-query](map-omits-global-of-listed-query.md) | Most ways to hold a query's text still failed in a task |
 | [map-omits-global-of-query](map-omits-global-of-query.md) | A mapped function lacked a global that only a query names |
 | [map-refuses-enum-with-unused-attribute](map-refuses-enum-with-unused-attribute.md) | `map` refused an enumeration whose members kept something that cannot be pickled |
 | [map-registers-subclasses-twice](map-registers-subclasses-twice.md) | A class that registers its subclasses saw a spare one in a map's task |
 | [map-results-lose-the-order-of-files](map-results-lose-the-order-of-files.md) | A map's results were not in the order of its list of files |
 | [map-sends-global-of-any-text](map-sends-global-of-any-text.md) | A map was refused for a global that its function did not use |
 | [map-shifts-results-of-an-array-of-files](map-shifts-results-of-an-array-of-files.md) | `map` gave one result too few for an array with a repeated name |
+| [map-sorts-class-attributes](map-sorts-class-attributes.md) | A task saw a notebook class's attributes in alphabetical order |
+| [map-splits-a-nonlocal](map-splits-a-nonlocal.md) | Closures that share a `nonlocal` got separate copies in a task |
 | [map-tasks-share-a-class](map-tasks-share-a-class.md) | A map's tasks shared what they put on a notebook's class |
 | [map-tasks-share-class-state](map-tasks-share-class-state.md) | A `map`'s tasks shared the state of a class |
+| [mere-word-lets-sourced-set-e-hold](mere-word-lets-sourced-set-e-hold.md) | Words that only looked like `set +e` let a sourced function's hold |
 | [mirror-with-two-copies-is-refused](mirror-with-two-copies-is-refused.md) | `--second-copies` refused a listing with two copies of a file |
+| [missed-output-counts-as-dropped](missed-output-counts-as-dropped.md) | An output that was seen to be missing, and then lost, counted as delivered |
 | [missing-inputs-misses-waiting-outputs](missing-inputs-misses-waiting-outputs.md) | `redo --missing-inputs` left out gone outputs that waited for their group |
 | [missing-settings-strike-good-copies](missing-settings-strike-good-copies.md) | A missing cluster.toml had sound copies struck out |
 | [mount-elsewhere-ends-function-process](mount-elsewhere-ends-function-process.md) | Any mount on the machine ended a function's process |
+| [moved-redo-leaves-two-outputs-standing](moved-redo-leaves-two-outputs-standing.md) | A redo that moves alone leaves two standing outputs in its campaign's manifests |
 | [moved-shared-input-stops-in-place-pools](moved-shared-input-stops-in-place-pools.md) | A shared input was moved to and fro, and each move voided the attempts that read it in place |
 | [moved-tape-api-is-never-found-again](moved-tape-api-is-never-found-again.md) | A Tape REST API that moved was never found again |
 | [moved-witness-is-silently-lost](moved-witness-is-silently-lost.md) | A single coordinator lost a witness that moved to a new address |
@@ -793,9 +815,11 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [named-operator-stages-the-secrets](named-operator-stages-the-secrets.md) | A named operator read the cluster's own token through a task |
 | [new-campaign-hides-replaced-folder](new-campaign-hides-replaced-folder.md) | Last copies went, though their folder had been replaced |
 | [new-files-silence-stall-alarm](new-files-silence-stall-alarm.md) | New files silenced the stall alarm of an open campaign |
+| [new-folder-removes-kept-intermediates](new-folder-removes-kept-intermediates.md) | A new folder's mark removed the last copies of intermediate outputs |
 | [new-leader-waits-for-drained-node](new-leader-waits-for-drained-node.md) | A new leader ordered no read for 11 s, for an absent node that could hold nothing |
 | [new-pilots-cut-short-the-wait-for-workers](new-pilots-cut-short-the-wait-for-workers.md) | Pilots that came while the leader hung made a failover repeat attempts |
 | [new-plan-lifts-the-ceiling](new-plan-lifts-the-ceiling.md) | Each new plan started tasks with no ceiling on stakes, and each request started tasks far from the sweep |
+| [no-forecast-and-no-reason](no-forecast-and-no-reason.md) | A campaign had no forecast, and no reason for that |
 | [no-pilot-and-no-yield-for-queued](no-pilot-and-no-yield-for-queued.md) | A campaign that was queued behind a paused one got no pilot, and no yield |
 | [no-slot-group-waits-behind-long-task](no-slot-group-waits-behind-long-task.md) | A group with no slot had its task parked behind another group's long one |
 | [nodes-trust-less-than-the-gateway](nodes-trust-less-than-the-gateway.md) | Storage nodes did not trust the system's folder of authorities |
@@ -811,11 +835,13 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [on-tape-lost-copies-skip-the-recall](on-tape-lost-copies-skip-the-recall.md) | A damaged offline file was listed as delivered if the nodes had lost their copies |
 | [on-tape-outage-skips-the-check](on-tape-outage-skips-the-check.md) | An outage of a site's `stage` passed for a refusal, and a damaged file's copies were dropped |
 | [on-tape-recall-stays-pinned](on-tape-recall-stays-pinned.md) | A file that `on_tape` recalled stayed pinned for a day |
+| [one-closed-folder-stops-all-drops](one-closed-folder-stops-all-drops.md) | One closed folder stopped all drops |
 | [one-file-keeps-its-neighbours-pinned](one-file-keeps-its-neighbours-pinned.md) | One file whose release got 403 or 500 kept its whole batch pinned |
 | [one-listing-spells-a-file-thrice](one-listing-spells-a-file-thrice.md) | One listing made three entries of one file |
 | [one-odd-name-hides-xrootd-folder](one-odd-name-hides-xrootd-folder.md) | One name that is not UTF-8 hid its whole folder at XRootD |
 | [open-campaigns-new-files-crash-the-leader](open-campaigns-new-files-crash-the-leader.md) | New files of an open campaign crashed the leader |
 | [other-redo-passes-for-a-repeat](other-redo-passes-for-a-repeat.md) | A different redo under a used name passed for a repeat |
+| [outage-behind-redirector-fails-waiting-files](outage-behind-redirector-fails-waiting-files.md) | An outage behind an XRootD redirector cost waiting recalls their place |
 | [outage-behind-redirector-leaks-pins](outage-behind-redirector-leaks-pins.md) | Releases made while the server behind a redirector was down left their files pinned |
 | [outage-counts-as-failing-time](outage-counts-as-failing-time.md) | `wait` took an outage for time in which every task had failed |
 | [outage-stops-a-running-attempt](outage-stops-a-running-attempt.md) | When all workers lost the storage nodes, a finished result was thrown away |
@@ -862,6 +888,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [readers-plans-block-every-submit](readers-plans-block-every-submit.md) | A reader's plans held up every submission and delivery |
 | [readers-upload-stalls-the-leader](readers-upload-stalls-the-leader.md) | An upload with very many row groups stalled the leader |
 | [real-site-keeps-the-time-scale](real-site-keeps-the-time-scale.md) | A real tape site kept the simulated library's clock, 100 times too fast |
+| [redirect-reads-another-file-for-percent-name](redirect-reads-another-file-for-percent-name.md) | Behind an XRootD redirector, a name with `%` was read from another file |
 | [redirections-take-ten-times-the-cpu](redirections-take-ten-times-the-cpu.md) | A loop of redirections took over ten times the CPU of 0.4.0 |
 | [redo-deletes-kept-intermediate](redo-deletes-kept-intermediate.md) | A redo deleted an intermediate output that was being kept, before it had a successor |
 | [redo-of-shared-file-remakes-no-inputs](redo-of-shared-file-remakes-no-inputs.md) | A redo of `NAME.shared` superseded the step's outputs, and did not remake their removed inputs |
@@ -884,6 +911,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [renumbered-descriptor-before-head-commits-cut](renumbered-descriptor-before-head-commits-cut.md) | A stage was excused though its program wrote to an inherited file under another number |
 | [repair-never-tries-the-neighbour](repair-never-tries-the-neighbour.md) | A repair gave its order to the same failing node for ever, and outputs stayed on one disk |
 | [repairs-fill-the-disk-and-node-cannot-start](repairs-fill-the-disk-and-node-cannot-start.md) | Repairs took a disk's last block, after which its node could neither start nor delete |
+| [repeat-after-retire-hides-the-campaign](repeat-after-retire-hides-the-campaign.md) | After `inventory retire`, a repeat did not say that the campaign exists |
+| [repeat-claims-same-content-for-other-skipped-inputs](repeat-claims-same-content-for-other-skipped-inputs.md) | A list with other unknown inputs passed for a repeat |
 | [repeated-delete-reports-zeros](repeated-delete-reports-zeros.md) | A delete whose first answer was lost reported that it had deleted nothing |
 | [repeated-retry-denies-or-acts-twice](repeated-retry-denies-or-acts-twice.md) | The second try of a `retry` said that nothing had changed, and the third acted again |
 | [replaced-folder-is-never-filled-again](replaced-folder-is-never-filled-again.md) | A campaign was `done` though its replaced folder had one output of six |
@@ -892,6 +921,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [replaced-folder-strands-routed-files](replaced-folder-strands-routed-files.md) | Superseded files at a route could not be collected once the main folder was replaced |
 | [replaced-folder-wedges-collect](replaced-folder-wedges-collect.md) | `collect` and the cursor stalled after a folder was replaced |
 | [request-stays-queued-after-workers-come](request-stays-queued-after-workers-come.md) | A request that came before its workers stayed queued |
+| [request-waits-for-stalled-production](request-waits-for-stalled-production.md) | A request waits for a stalled production though the buffer has room |
 | [request-waits-for-the-whole-cartridge](request-waits-for-the-whole-cartridge.md) | A request waited for the end of a production's visit |
 | [requests-take-every-seat](requests-take-every-seat.md) | Requests for a held cartridge took all 200 seats |
 | [rerun-stage-recalls-released-files](rerun-stage-recalls-released-files.md) | A `stage_command` that was run again recalled files that had been released |
@@ -918,6 +948,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [retry-supersedes-cancelled-steps-delivery](retry-supersedes-cancelled-steps-delivery.md) | A `retry` superseded a cancelled step's delivered output, which nothing could make again |
 | [retry-supersedes-what-cannot-be-remade](retry-supersedes-what-cannot-be-remade.md) | A `retry` superseded a good sum that could never be made again |
 | [retry-waits-beside-idle-hosts](retry-waits-beside-idle-hosts.md) | After two setbacks a task waited for a busy host, beside idle ones |
+| [return-to-a-redirector-is-unseen](return-to-a-redirector-is-unseen.md) | After a redirect, the gateway cannot always tell whether a server got a release |
 | [rolled-back-rack-loses-accepted-changes](rolled-back-rack-loses-accepted-changes.md) | A rack came back on old disks, and accepted changes were lost |
 | [rolled-back-rack-passes-the-cap](rolled-back-rack-passes-the-cap.md) | After a restore, a rack on old disks could be given an absent node's share |
 | [root-agent-aborts-and-never-delivers](root-agent-aborts-and-never-delivers.md) | The agent for `root://` aborted every few hundred calls |
@@ -934,6 +965,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [same-mirror-listing-changes-entry-twice](same-mirror-listing-changes-entry-twice.md) | A mirror's listing with two copies changed an entry again when it was repeated |
 | [same-redo-leaves-cancelled-tasks](same-redo-leaves-cancelled-tasks.md) | The same redo did not take up a cancelled one that was to remake inputs |
 | [sample-retries-temporary-code-for-ever](sample-retries-temporary-code-for-ever.md) | A sample with a temporary exit code never ended |
+| [scan-adds-growing-file-twice-behind-link](scan-adds-growing-file-twice-behind-link.md) | A scan added a growing file both under its name and through a link |
+| [scan-adds-links-twice-if-stat-is-refused](scan-adds-links-twice-if-stat-is-refused.md) | A scan added files under two names if XRootD refused to describe them |
 | [scan-after-lost-answer-hides-changes](scan-after-lost-answer-hides-changes.md) | A scan whose answer was lost reported no new and no changed file |
 | [scan-drops-copy-of-second-copy](scan-drops-copy-of-second-copy.md) | `scan` dropped the first copy of a file that was known only by its second |
 | [scan-fails-where-the-manual-runs-it](scan-fails-where-the-manual-runs-it.md) | The manual ran `scan` with a bundle that lacks its token |
@@ -965,6 +998,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [simulate-calls-slow-retries-stuck](simulate-calls-slow-retries-stuck.md) | `simulate` called a week of retries stuck |
 | [single-input-task-never-overtakes](single-input-task-never-overtakes.md) | A small campaign's task with one input waited for the sweep, while its others overtook |
 | [single-serves-a-rolled-back-machine](single-serves-a-rolled-back-machine.md) | A single coordinator served the old catalog of a rolled-back machine |
+| [slow-store-refuses-delete](slow-store-refuses-delete.md) | A slow store made a sound delete fail |
 | [small-campaigns-finish-ignores-cores](small-campaigns-finish-ignores-cores.md) | A request's finish ignored its cores |
 | [snakemake-example-fails-whole-batches](snakemake-example-fails-whole-batches.md) | The Snakemake example failed a whole batch for one file's name |
 | [sound-library-rests-ever-longer](sound-library-rests-ever-longer.md) | A library stayed out twice as long after each stall, though it gave files in between |
@@ -995,6 +1029,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [submit-confirms-a-guess-at-env](submit-confirms-a-guess-at-env.md) | A submission told whether a guess at another's hidden `env` was right |
 | [suite-fails-by-ports-and-page](suite-fails-by-ports-and-page.md) | The suite failed now and then, for ports and for a cell of the page |
 | [supplier-stays-in-old-pool](supplier-stays-in-old-pool.md) | `amend STEP --pools` did not reach `STEP.shared` |
+| [suspend-lets-one-stuck-cartridge-stop-all-reads](suspend-lets-one-stuck-cartridge-stop-all-reads.md) | After a `suspend`, one stuck cartridge could take all of `staged_bytes` |
 | [suspended-pilot-commits-cut-output](suspended-pilot-commits-cut-output.md) | A pilot that was suspended and resumed committed a cut output |
 | [suspended-step-loses-retried-output](suspended-step-loses-retried-output.md) | A suspended `with_raw` step lost the output of a task that was retried meanwhile |
 | [suspended-sum-is-split](suspended-sum-is-split.md) | A sum that was suspended during a redo came back as two tasks |
@@ -1013,6 +1048,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [total-row-becomes-a-file](total-row-becomes-a-file.md) | The total under a listing became a file |
 | [tracing-cuts-pipe-writes](tracing-cuts-pipe-writes.md) | Tracing cut a write to a pipe short, and the output committed |
 | [transfers-over-tls-hang-once](transfers-over-tls-hang-once.md) | A test of transfers over TLS hung once |
+| [trial-ends-before-its-collect](trial-ends-before-its-collect.md) | A trial ended before its `collect` had |
 | [trials-misread-right-answers](trials-misread-right-answers.md) | Four tests failed on answers that were right |
 | [tstp-commits-untraced-cut-output](tstp-commits-untraced-cut-output.md) | An untraced command committed a cut output after a batch system's `TSTP` |
 | [twin-fills-a-second-share](twin-fills-a-second-share.md) | A refused twin got its node's whole share whenever the node had no link |
@@ -1025,6 +1061,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [unarchived-output-has-no-alarm](unarchived-output-has-no-alarm.md) | An output waited five days for tape with no alarm |
 | [underscore-in-ifs-breaks-trap](underscore-in-ifs-breaks-trap.md) | After `IFS=_`, a script's `trap` failed with 127 |
 | [unheard-restore-is-dropped](unheard-restore-is-dropped.md) | A restore that reached no witness was dropped if the other coordinators started first |
+| [unread-file-lifts-group-outputs](unread-file-lifts-group-outputs.md) | Outputs that stayed for an unread file lifted a group's `--outputs` |
 | [unreadable-input-stages-the-rest](unreadable-input-stages-the-rest.md) | A task with an unreadable input had all its other inputs staged |
 | [unreadable-program-commits-cut-output](unreadable-program-commits-cut-output.md) | A program that the worker may not read committed a cut output after a TERM |
 | [unseen-ends-commit](unseen-ends-commit.md) | A failed `zcat` passed under a parent that ignores CHLD, or after an earlier `>(head)` |
@@ -1064,7 +1101,9 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [worker-cut-off-from-a-rack-swallows-tasks](worker-cut-off-from-a-rack-swallows-tasks.md) | A worker that missed one of two racks got tasks that it could never store |
 | [worker-tests-depend-on-timing](worker-tests-depend-on-timing.md) | Two checks of the worker failed now and then, with the worker right |
 | [workerless-requests-take-the-last-room](workerless-requests-take-the-last-room.md) | Requests with no workers took the last room beside a stalled production |
+| [wrapped-xrdfs-releases-twice](wrapped-xrdfs-releases-twice.md) | A release was sent twice if `xrdfs` was a script |
 | [wrapper-before-head-commits-cut](wrapper-before-head-commits-cut.md) | A wrapper before `\| head` hid its child's cut file |
+| [xrdfs-trusts-more-than-the-gateway](xrdfs-trusts-more-than-the-gateway.md) | `xrdfs` shows the gateway's token to hosts that the gateway would refuse |
 | [xrootd-lost-release-is-repeated](xrootd-lost-release-is-repeated.md) | After a broken connection, XRootD got a release or a stage twice |
 | [xrootd-redirect-takes-the-token](xrootd-redirect-takes-the-token.md) | Delivery by `root://` took the token wherever it was redirected |
 | [xrootd-scan-drops-the-true-file](xrootd-scan-drops-the-true-file.md) | A scan at XRootD left out a file beside its link `latest.dat` |
