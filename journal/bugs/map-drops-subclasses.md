@@ -6,13 +6,13 @@ Found by a model tester, on real processes. 0.4.0 has it too. **Open** for a fun
 
 **Cause.** cloudpickle sends only the globals that the byte code names.
 
-**Fix.** `mapped_task._unnamed_globals` gives code that names `__subclasses__` its notebook's subclasses, oldest first. Code that names `globals` gets those whose names are among its texts.
+**Fix.** If any sent code names `__subclasses__`, each notebook class that is sent brings its subclasses, in their order. A text that is looked up in `globals()` brings that global.
 
-**Wrong guess.** That every subclass could be required. An unrelated `ctypes.Structure` then got a sound map refused. Now a subclass of a library's class goes only if it can.
+**Wrong guess.** That all of the notebook's subclasses could go, and all globals that a text names. That [stopped sound maps](map-fixes-send-bystanders.md).
 
-**Cost.** Such a map is refused if any subclass of a notebook's own class cannot be pickled, and its workers need the libraries of all that are sent.
+**Cost.** Such a map is refused if one of those subclasses cannot be pickled, and its workers need their libraries.
 
-**Left.** `globals().items()`, `getattr(sys.modules[__name__], "CUT", 0)` and a subclass with no global name still see too little, with no error. Two cures were considered, and not built.
+**Left.** `globals().items()`, `getattr(sys.modules[__name__], "CUT", 0)` and the `__subclasses__()` of a library's class still see too little, with no error. Two cures were considered, and not built.
 A refusal would stop the sound `if "model" not in globals()` and `eval(text, globals())`, which 0.4.0 runs. To send every global would bring a notebook's history, and modules that the workers lack.
 
 **Test.** `test_a_function_finds_what_its_byte_code_does_not_name`, with an expected failure for what is left.

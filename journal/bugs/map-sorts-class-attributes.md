@@ -6,6 +6,6 @@ Found by a model tester, on real processes. 0.4.0 has it too.
 
 **Cause.** cloudpickle sorts a class's attributes. It also drops one that equals a base's, which `vars` then lacks.
 
-**Fix.** `mapped_task._restore_body` puts them all back, in their order.
+**Fix.** `mapped_task._restore_body` puts them in their order. A dropped one comes back, [unless it is an object that is inherited anyway](map-fixes-send-bystanders.md).
 
 **Test.** `test_a_class_has_its_attributes_in_their_order_and_those_that_it_repeats`.

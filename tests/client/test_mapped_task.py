@@ -166,6 +166,8 @@ def test_a_dataclass_has_only_its_own_defaults(mapped):
         "Cut.all = classmethod(lambda cls: [x.__name__ for x in cls.__subclasses__()])\n"
         "f = lambda: Odd and Cut.all()",
         "f = lambda: globals().get('HI', 0)",
+        "f = lambda: ('HI' in globals(), globals()['LO'])",
+        "find = lambda kind: kind.__subclasses__()\nf = lambda: find(Cut)",
         "def f():\n class Local: hi = HI\n return Local.hi",
         "f = lambda: [query(text) for text in ['@HI', '@LO', '@HI']]",
         "f = lambda text='@HI', *, other='@LO': (Frame().query(text), Frame().query(other))",
@@ -269,6 +271,28 @@ def test_what_refers_to_each_other_is_put_together_as_it_was(mapped, cells):
         assert mapped(function) == function()
     except (TypeError, pickle.UnpicklingError) as error:
         raise AssertionError from error
+
+
+@pytest.mark.parametrize(
+    "cells",
+    [
+        "class Cut: pass\nclass Store: pass\nclass Base(Store): held = lock\n"
+        "f = lambda: Cut.__subclasses__()",
+        "f = lambda: ('model' in globals(), {'table': 1})",
+        "def f():\n class Run: table = 1; rows = table\n return Run.rows",
+        "class L(Logger): manager = Logger.manager\nf = lambda: L.manager is Logger.manager",
+    ],
+    ids=["subclass", "key", "body", "repeat"],
+)
+def test_bystanders_are_not_sent(mapped, cells):
+    start = "import threading\nfrom logging import Logger\n"
+    function = notebook(f"{start}lock, table = threading.Lock(), bytes(10**6)\n{cells}")
+    assert mapped(function) == function() and len(mapped_task.pack(function)) < 10_000
+
+
+def test_a_query_gets_a_global_of_any_size_that_can_be_sent():
+    function = notebook("GOOD = bytes(15 * 10**6)\nf = lambda rows: rows.query('a in @GOOD')")
+    assert len(mapped_task.pack(function)) > 15 * 10**6
 
 
 def test_a_submodule_that_only_inner_code_uses_is_sent():

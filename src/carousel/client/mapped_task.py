@@ -13,6 +13,7 @@ import pickle
 import re
 import sys
 from abc import ABCMeta
+from collections.abc import Iterator
 from enum import Enum
 from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
@@ -30,9 +31,11 @@ from cloudpickle.cloudpickle import (
 
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
-MOST_UNNAMED_BYTES = 10_000_000  # half of what a campaign may send
+MOST_UNNAMED_BYTES = 20_000_000  # all that a campaign may send
 _CACHED = type(functools.lru_cache(int))
-_MARKERS = {id(getattr(dataclasses, name)): name for name in ("MISSING", "KW_ONLY")}
+_MARKERS = {
+    id(it): name for name, it in vars(dataclasses).items() if name in ("MISSING", "KW_ONLY")
+}
 _PARTS: dict[int, Any] = {}  # the sent functions and classes, by their places in the pickle
 
 
@@ -52,6 +55,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(file)
         self._sends_unnamed = sends_unnamed
         self._cells: dict[int, tuple[CellType, CellType]] = {}  # by id: each, and its new one
+        self._classes: list[type] = []  # those that it has sent whole
+        self._seeks_subclasses = False
 
     def reducer_override(self, value: Any) -> Any:
         if id(value) in _MARKERS:  # which are compared by identity
@@ -70,6 +75,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 reduced[2][0].pop(name, None)
             reduced[2][1].update({it.name: _attributes(it) for it in value})
         elif maker is _make_skeleton_class:
+            self._classes.append(value)
             _restore_body(value, reduced[2][0])
             if _takes_slots(value):
                 reduced[1][3]["__slots__"] = value.__slots__
@@ -78,11 +84,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return maker, (*reduced[1][:-1], self._shared_cells(value)), *reduced[2:]
         return reduced
 
+    def sought_subclasses(self) -> list[type]:
+        """Give the subclasses of the classes that it has sent, if any sent code looks for some."""
+        found: list[type] = []
+        for kind in self._classes if self._seeks_subclasses else ():
+            found += type.__subclasses__(kind)
+        return list(dict.fromkeys(found))
+
     def _complete(self, function: FunctionType, state: dict[str, Any]) -> None:
         """Add the globals and submodules that cloudpickle has missed."""
         if self._sends_unnamed:
             state["__globals__"] = _unnamed_globals(function) | state["__globals__"]
-        for code in _within(function.__code__.co_consts, CodeType):
+        codes = _within(function.__code__, CodeType)
+        self._seeks_subclasses |= any("__subclasses__" in code.co_names for code in codes)
+        for code in codes[1:]:
             found = _find_imported_submodules(code, state["__globals__"].values())
             state["_cloudpickle_submodules"] += found
 
@@ -108,30 +123,44 @@ def _is_easy_to_send(value: Any) -> bool:
 
 
 def _unnamed_globals(function: FunctionType) -> dict[str, Any]:
-    """Give the globals that it may use though cloudpickle sees no use, oldest first.
-
-    Those are subclasses that it looks for, and what its classes' bodies and its texts name.
-    """
+    """Give the globals that it may use though cloudpickle sees no use."""
     codes = _within(function.__code__, CodeType)
-    used, named = {name for code in codes for name in code.co_names}, set()
+    used, named = {name for code in codes for name in code.co_names}, set[str]()
     defaults = function.__defaults__, *(function.__kwdefaults__ or {}).values()
     for code in codes:
-        own = [it for it in code.co_consts if not isinstance(it, CodeType)]
-        texts = _within((*own, *defaults), str)
         if used & {"query", "eval"}:  # as in pandas's `query("a > @CUT")`
+            own = [it for it in code.co_consts if not isinstance(it, CodeType)]
+            texts = " ".join(_within((*own, *defaults), str))
             hidden = {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
-            named |= set(re.findall(r"\B@(\w+)", " ".join(texts))) - hidden
-        if "globals" in used:
-            named.update(texts)
-        if not code.co_flags & inspect.CO_OPTIMIZED:
-            named |= {it.argval for it in dis.get_instructions(code) if it.opname == "LOAD_NAME"}
-    named.discard("__annotations__")  # a class's body has its own
-    seeks_subclasses = "__subclasses__" in used
-    return {
-        name: it
-        for name, it in (list(function.__globals__.items()) if named or seeks_subclasses else ())
-        if (seeks_subclasses and _may_be_sought(it)) or (name in named and _is_easy_to_send(it))
-    }
+            named |= set(re.findall(r"\B@(\w+)", texts)) - hidden
+        if "globals" in code.co_names or not code.co_flags & inspect.CO_OPTIMIZED:
+            named.update(_looked_up(code))
+    found = {name: function.__globals__[name] for name in sorted(named & {*function.__globals__})}
+    return {name: it for name, it in found.items() if _is_easy_to_send(it)}
+
+
+def _looked_up(code: CodeType) -> Iterator[str]:
+    """Give the globals that a class's body reads, and the texts that are sought in `globals()`."""
+    own, steps = {"__annotations__"}, []
+    for step in dis.get_instructions(code):
+        if step.opname == "STORE_NAME":
+            own.add(step.argval)
+        elif step.opname == "LOAD_NAME" and step.argval not in own:
+            yield step.argval
+        if step.opname not in ("PUSH_NULL", "PRECALL", "CALL", "EXTENDED_ARG"):
+            steps.append(step)
+    for at in range(len(steps) - 2):
+        first, second, third = steps[at : at + 3]
+        if first.argval == "globals" and second.argval == "get":
+            key = third
+        elif first.argval == "globals" and third.opname.startswith("BINARY_"):
+            key = second
+        elif second.argval == "globals" and third.opname == "CONTAINS_OP":
+            key = first
+        else:
+            continue
+        if key.opname == "LOAD_CONST" and isinstance(key.argval, str):
+            yield key.argval
 
 
 def _within(value: Any, kind: type) -> list[Any]:
@@ -141,21 +170,15 @@ def _within(value: Any, kind: type) -> list[Any]:
     return [value] * (type(value) is kind) + [it for part in inner for it in _within(part, kind)]
 
 
-def _may_be_sought(value: Any) -> bool:
-    """Tell whether this is a notebook's subclass. One of a library's class, such as
-    `ctypes.Structure`, counts only if it can be sent.
-    """
-    if not (issubclass(type(value), type) and _cannot_be_imported(value)):
-        return False
-    bases = value.__mro__[1:-1]
-    return any(map(_cannot_be_imported, bases)) or (bool(bases) and _is_easy_to_send(value))
-
-
 def _restore_body(kind: type, body: dict[str, Any]) -> None:
-    """cloudpickle sorts a class's attributes, and drops those that equal its bases'."""
+    """cloudpickle sorts a class's attributes, and drops each that any of its bases has too.
+
+    An object that it would inherit anyway stays out, since it would come as a copy.
+    """
     for name, it in vars(kind).items():
-        is_repeated = any(name in vars(base) and vars(base)[name] is it for base in kind.__bases__)
-        if name in body or is_repeated:
+        others = [vars(base)[name] for base in kind.__mro__[1:] if name in vars(base)]
+        is_repeated = any(other is it for other in others)
+        if name in body or (is_repeated and (others[0] is not it or type(it) in (str, int, float))):
             body[name] = body.pop(name, it)
 
 
@@ -248,8 +271,12 @@ class Reader(pickle.Unpickler):
 
 
 def pack(function: Any) -> bytes:
-    _Pickler(packed := io.BytesIO()).dump(function)
-    return pickle.dumps((PYTHON, packed.getvalue()), protocol=4)
+    subclasses: list[type] = []  # they go first, to be made in their order
+    while True:
+        (pickler := _Pickler(packed := io.BytesIO())).dump((subclasses, function))
+        if len(sought := pickler.sought_subclasses()) <= len(subclasses):
+            return pickle.dumps((PYTHON, packed.getvalue()), protocol=4)
+        subclasses = sought
 
 
 def unpack(sent: Path) -> Any:
@@ -261,7 +288,7 @@ def unpack(sent: Path) -> Any:
             "give `map` a `container`, or an `env` whose PATH leads to the same version"
         )
     KNOWN_CLASSES.clear()  # or it would get the last task's classes again
-    loaded = (reader := Reader(io.BytesIO(function))).load()
+    _, loaded = (reader := Reader(io.BytesIO(function))).load()
     _PARTS.clear()
     classes = set(map(id, KNOWN_CLASSES.values()))
     for number, part in (reader.second or reader).memo.copy().items():
