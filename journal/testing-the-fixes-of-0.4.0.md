@@ -28,6 +28,15 @@ Each tester is a model that wrote none of the code. The kinds are model-labelled
 | the third fixes | workers and `map` | 34 | 0 | 0 | 7 | 0 | 5 | 11 |
 | the third fixes | `wait`, the breaker, forecasts | 29 | 0 | 0 | 0 | 3 | 3 | 4 |
 | ad5e1b6e | the fixes of those finds in workers and tape | 29 | 0 | 0 | 4 | 2 | 4 | 9 |
+| 93b6c703 | clients' records against the promises: 20,314 commits, 290 faults | 55 | 1 | 0 | 1 | 0 | 2 | not judged |
+| 93b6c703 | workers and `map` | 46 | 0 | 0 | 4 | 0 | 2 | not judged |
+| 93b6c703 | operators' tools, connectors | 54 | 0 | 0 | 0 | 1 | 3 | 2 |
+| the fourth fixes | removals | 29 | 4 | 0 | 0 | 0 | 1 | 1 |
+| the fourth fixes | workers | under 30 | 0 | 0 | 1 | 0 | 1 | 1 |
+| ea24c3dc | clients' records against 176 of the 272 promises: 42,428 commits, 590 faults | 57 | 2 | 0 | 2 | 0 | 1 | not judged |
+| ea24c3dc | removals, backup, restore, upgrade | 34 | 3 | 0 | 0 | 1 | 1 | 2 |
+| ea24c3dc | XRootD, scans, `on_tape`, repeats | 40 | 0 | 2 | 4 | 1 | 3 | 1 |
+| ea24c3dc | workers, dispatch, `map` | 48 | 0 | 0 | 8 | 3 | 1 | 0 |
 
 So 19 of the 30 finds in the first fixes were made by those, each of which had passed its test and its script. In the second fixes it was at least 11 of 45. In the third and those after it, it was 35 of 50. The rate has not fallen, though no clients' record has shown a loss.
 Many regressions came from guesses about others' programs: the text of scripts, stages' files, `xrdfs`, and which name is a link.

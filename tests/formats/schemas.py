@@ -25,10 +25,10 @@ PINS = Path(__file__).with_name("released")
 # These never pass from one release to another, are another system's, or have their own version.
 PRIVATE = (
     "__main__", "cli.", "client.", "config.", "demo.", "rehearsal.", "sim.", "worker.",
-    "consensus.gateway.", "consensus.restore.", "coordinator.residents.", "core.buffer.",
-    "core.tasks.", "inputs.archive.", "inputs.campaign.", "inputs.cta.", "storage.survey.",
-    "storage.access.", "storage.meter.", "tape.conditions.", "tape.library.", "tape.rest.",
-    "tape.xrootd.", "storage.export.xrootd_agent.",
+    "consensus.gateway.", "consensus.restore.", "coordinator.bounds.", "coordinator.residents.",
+    "core.buffer.", "core.tasks.", "inputs.archive.", "inputs.campaign.", "inputs.cta.",
+    "storage.survey.", "storage.access.", "storage.meter.", "tape.conditions.", "tape.library.",
+    "tape.rest.", "tape.xrootd.", "storage.export.xrootd_agent.",
 )  # fmt: skip
 # These are only sent, unless something that is stored has them as a part.
 SENT = (
