@@ -8,4 +8,7 @@ Found by a model tester, on real processes. A `hold` or a `cancel` did the same.
 
 **Test.** `test_so_does_one_whose_reads_were_taken_back_before_they_were_overdue`, in tests/tape/gateway/test_holds.py.
 
-**Cost.** At a site that serves a cartridge but refuses its cancels, a resumed campaign's reads of it go back to the leader until the earlier requests leave room.
+**What that broke.** A model tester showed that the cartridge then had no room at all, though the site was only slow. Another campaign's 4 files there were not read in 75 s, and a resumed one began 13 s after the site served, not 2.
+So until any of its uncancelled requests was overdue, a cartridge may have a further sixteenth. The 4 files are read again, and the resumed campaign begins after 2 s. `test_and_that_cartridges_other_files_are_still_read` shows it.
+
+**Cost.** If such a cartridge is stuck after all, the others have a sixteenth, not an eighth. After a second `suspend`, its reads go back to the leader until the site serves some.

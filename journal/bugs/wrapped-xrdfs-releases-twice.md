@@ -5,7 +5,8 @@ Found by a model tester, on a real server, with a script that ran the client wit
 **Cause.** The signal that ends the client before it resends went to one process, the script. The test then showed a second way: a script that uses descriptor 3 closed the watch.
 
 **Fix.** The signal goes to the call's process group, and the watch stays in a parent process.
+A model tester showed that this lost a script that ends in `exec setsid xrdfs`, which had been safe. So a second watch signals the group that the program founds, which also covers `exec timeout`.
 
 **Test.** `test_a_client_that_a_script_starts_is_killed_too`, in tests/tape/test_xrootd.py.
 
-**Cost.** One more process during a stage or release. A script that moves the client to a process group of its own, or hides the temporary folder from it, still defeats this.
+**Cost.** One more process during a stage or release. A script that starts the client as a child in a further process group, or hides the temporary folder from it, still defeats this.

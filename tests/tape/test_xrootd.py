@@ -496,11 +496,13 @@ async def test_a_ping_fails_while_the_server_behind_a_redirector_is_away(
                 await it.ping()
 
 
-async def test_a_client_that_a_script_starts_is_killed_too(site, port, monkeypatch):
+@pytest.mark.parametrize("start", ["", "exec setsid", "exec timeout 600"])
+async def test_a_client_that_a_script_starts_is_killed_too(site, port, monkeypatch, start):
     """The pipe ends only with the client."""
     (folder := site / "wrapped").mkdir()
     os.mkfifo(lives := folder / "lives")
-    (folder / "xrdfs").write_text(f'#!/bin/sh\n{shutil.which("xrdfs")} "$@" 3>{lives}\nexit\n')
+    call = f'{start} {shutil.which("xrdfs")} "$@" 3>{lives}'
+    (folder / "xrdfs").write_text(f"#!/bin/sh\n{call}\nexit\n")
     (folder / "xrdfs").chmod(0o755)
     monkeypatch.setenv("PATH", str(folder), prepend=os.pathsep)
     async with (

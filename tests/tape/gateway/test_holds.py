@@ -15,7 +15,7 @@ from msgspec import structs
 from carousel.config import CommandsConfig
 from carousel.errors import Forbidden
 from carousel.net.ports import free_port
-from carousel.protocol.tape import TakeBack, TapeReport
+from carousel.protocol.tape import Recall, TakeBack, TapeReport
 from carousel.site import init
 from carousel.tape import conditions
 from carousel.tape.gateway import turns
@@ -498,14 +498,15 @@ async def stuck_for_good(tmp_path, monkeypatch, cartridges):
             yield rig
 
 
-async def test_one_cartridge_that_cannot_be_cancelled_leaves_room_for_others(tmp_path, monkeypatch):
-    def failed():
-        return {it.copy for report in rig.leader.of(TapeReport) for it in report.failed}
+def failed_copies(rig) -> set[int]:
+    return {it.copy for report in rig.leader.of(TapeReport) for it in report.failed}
 
+
+async def test_one_cartridge_that_cannot_be_cancelled_leaves_room_for_others(tmp_path, monkeypatch):
     async with stuck_for_good(tmp_path, monkeypatch, ["T0"]) as rig:
         assert len(recorded(rig)) == 7
         again = {read.copy for read in rig.recall(8, "T0")}
-        await until(lambda: again <= failed())
+        await until(lambda: again <= failed_copies(rig))
         assert len(recorded(rig)) == 7
         await rig.check_bytes(rig.recall(9, "T1"))
 
@@ -513,9 +514,6 @@ async def test_one_cartridge_that_cannot_be_cancelled_leaves_room_for_others(tmp
 async def test_so_does_one_whose_reads_were_taken_back_before_they_were_overdue(
     tmp_path, monkeypatch
 ):
-    def failed():
-        return {it.copy for report in rig.leader.of(TapeReport) for it in report.failed}
-
     Front(monkeypatch, lambda request: 409 * request.path.endswith("/cancel"))
     monkeypatch.setattr(turns, "FIRST_PATIENCE_POLLS", math.inf)
     keys = {"sizes": [SMALL] * 8, "staged_bytes": 8 * SMALL // SCALE}
@@ -524,11 +522,28 @@ async def test_so_does_one_whose_reads_were_taken_back_before_they_were_overdue(
         first = [read.copy for read in rig.recall(1, "T0")]
         await until(lambda: recorded(rig) == ["held"] * 7)
         rig.send(TakeBack(first))
-        await until(lambda: set(first) <= failed())
+        await until(lambda: set(first) <= failed_copies(rig))
         again = {read.copy for read in rig.recall(2, "T0")}
-        await until(lambda: again <= failed() or len(recorded(rig)) > 7)
+        await until(lambda: again <= failed_copies(rig) or len(recorded(rig)) > 7)
         assert len(recorded(rig)) == 7
         await rig.check_bytes(rig.recall(9, "T1"))
+
+
+async def test_and_that_cartridges_other_files_are_still_read(tmp_path, monkeypatch):
+    Front(monkeypatch, lambda request: 409 * request.path.endswith("/cancel"))
+    monkeypatch.setattr(turns, "FIRST_PATIENCE_POLLS", math.inf)
+    keys = {"sizes": [SMALL] * 16, "staged_bytes": 16 * SMALL // SCALE}
+    async with connected(tmp_path, "dcache", **keys) as rig, rig.tape():
+        *stuck, sound = rig.reads("T0")
+        never_serve(rig.remote, [read.path for read in stuck])
+        rig.send(Recall(1, "T0", stuck, True, 0))
+        await until(lambda: recorded(rig) == ["held"] * 14)
+        rig.send(TakeBack([read.copy for read in stuck]))
+        await until(lambda: len(failed_copies(rig)) == 15)
+        rig.send(Recall(2, "T0", [sound], True, 0))
+        await until(lambda: any(2 in it.ended for it in rig.leader.of(TapeReport)))
+        assert sound.copy not in failed_copies(rig)
+        await rig.check_bytes([sound])
 
 
 @known("journal/bugs/refused-cancel-stops-all-reads-unnamed.md")

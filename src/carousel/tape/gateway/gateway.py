@@ -49,6 +49,8 @@ FULL_POLL_EVERY = 10  # the polls between stop at the oldest request that is sti
 TOP_UP_FRACTION = 0.25  # a short request waits until it would add this much to the site's queue
 INHERIT_S = 10.0  # from the first leader, until holds from before a restart are given up
 OVERDUE_FRACTION = 1 / 2  # of the bytes and the requests: overdue ones past this are cancelled
+# Of `staged_bytes`: more for a cartridge whose uncancelled requests the site may yet serve in time.
+TAKEN_BACK_FRACTION = 1 / 16
 
 
 class Gateway:
@@ -78,7 +80,7 @@ class Gateway:
         self._inherited: dict[str, list[Hold]] = {}
         for hold in self._holds.inherited:
             self._inherited.setdefault(hold.path, []).append(hold)
-        self._uncancelled: dict[str, list[Hold]] = {}  # by cartridge
+        self._uncancelled: dict[str, dict[Hold, bool]] = {}  # by cartridge: whether it was overdue
         self._jobs: dict[int, Job] = {}
         self._connected, self._greeted = asyncio.Event(), asyncio.Event()
         self._busy = 0  # stage calls and copies under way, which a stop waits for
@@ -300,11 +302,14 @@ class Gateway:
         cancelled leave none, its reads go back to the leader, so that they keep no drive.
         """
         room_bytes, next_bytes = self._turns.cartridge_room(visit), visit.waiting[0].read.size
-        stuck = [hold for hold in self._uncancelled.pop(visit.cartridge, ()) if hold.counted]
+        noted = self._uncancelled.pop(visit.cartridge, {})
+        stuck = {hold: overdue for hold, overdue in noted.items() if hold.counted}
         if not stuck:
             return room_bytes if visit.requested else max(room_bytes, next_bytes)
         self._uncancelled[visit.cartridge] = stuck
         room_bytes -= sum(hold.size for hold in stuck)
+        if not any(stuck.values()):
+            room_bytes += TAKEN_BACK_FRACTION * self._config.staged_bytes
         while visit.waiting and not visit.requested and room_bytes < next_bytes:
             why = f"the site has yet to serve or cancel earlier requests for {visit.cartridge}"
             self._fail(visit.waiting.popleft(), "drive", why)
@@ -403,7 +408,8 @@ class Gateway:
                 for hold in holds:
                     self._give_back(visit.requested.pop(hold))
                 self._holds.abandon(holds)
-                self._uncancelled.setdefault(visit.cartridge, []).extend(holds)
+                noted = self._uncancelled.setdefault(visit.cartridge, {})
+                noted |= dict.fromkeys(holds, visit in self._turns.overdue)
 
     def _give_back(self, job: Job) -> None:
         if job.unwanted:
