@@ -87,3 +87,4 @@ Two later changes were read too:
 
 - **Seed 440128** no longer has to yield, so it may test nothing. The directed test that took over fails with the rule from before be317d83, which was run again.
 - **Trials get 1,200 s of the clock, not 300.** No seed, fault or limit in virtual time has changed. A change that makes a trial up to four times slower is no longer noticed there.
+- **`collect_a_whole_redo`** [now waits for its `collect`](bugs/trial-ends-before-its-collect.md). All old files must still go, but within the trials' patience, and not by the first audit. No promise gives that time. The other changes of a0293efc follow a call's new shape, or add a case.

@@ -6,8 +6,8 @@ Found by a model tester, on a real manager and server.
 
 **Cause.** The manager answered the gateway's ping itself. So the polls seemed to fail while the site worked.
 
-**Fix.** A ping also asks about the file that was last polled, and fails if that reaches no server.
-Any answer counts as the site's, and so does a broken connection: otherwise one file that the server cannot bear would pass for an outage.
+**Fix.** A ping also asks about a made-up name beside the file that was last polled, and fails unless some answer comes.
+At first it asked about that file itself. It then had to excuse a broken connection, or one file that the server cannot bear would pass for an outage. A model tester showed that a balancer which accepts and closes brought the bug back.
 
 **Test.** `test_a_ping_fails_while_the_server_behind_a_redirector_is_away`, in tests/tape/test_xrootd.py.
 

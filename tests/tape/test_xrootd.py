@@ -490,6 +490,9 @@ async def test_a_ping_fails_while_the_server_behind_a_redirector_is_away(
                 await it.poll("1", ["/raw/a"])
             with pytest.raises(NotDone):
                 await it.ping()
+            async with await asyncio.start_server(lambda _, link: link.close(), "127.0.0.1", back):
+                with pytest.raises((NotDone, ReplyLost)):  # as a balancer does, with no server
+                    await it.ping()
             async with breaking_once(port, [], back):
                 await it.ping()
                 (site / "prepare").write_text("#!/bin/sh\nexit 1\n")

@@ -101,8 +101,10 @@ class XrootdAdapter(Door):
         """A redirector answers the first call itself, so the second follows the way of a poll."""
         await self._xrdfs("query config", "version")
         if self._last_polled:
-            with contextlib.suppress(Refused, ReplyLost):  # that may be about this file
-                await self._once("query prepare", [str(uuid.uuid4()), self._last_polled])
+            unknown = str(uuid.uuid4())  # so that no one file or request can fail it
+            beside = f"{self._last_polled.rpartition('/')[0]}/{unknown}"
+            with contextlib.suppress(Refused):
+                await self._once("query prepare", [unknown, beside])
 
     async def stage(self, paths: Sequence[str]) -> str:
         printed = await self._once("prepare -s", paths)
