@@ -8,4 +8,6 @@ Found by a model tester, on real processes.
 
 **Fix.** [Such attributes are put back](map-sorts-class-attributes.md), and inner code is searched too.
 
+**Cost.** An attribute in inner code that has the name of a loaded submodule gets that imported, as one in outer code always did.
+
 **Test.** A case of `test_what_refers_to_each_other_is_put_together_as_it_was`, and `test_a_submodule_that_only_inner_code_uses_is_sent`.

@@ -165,6 +165,7 @@ def test_a_dataclass_has_only_its_own_defaults(mapped):
         "f = lambda: Odd and [kind.__name__ for kind in Cut.__subclasses__()]",
         "Cut.all = classmethod(lambda cls: [x.__name__ for x in cls.__subclasses__()])\n"
         "f = lambda: Odd and Cut.all()",
+        "Cut.last = lambda _: Odd\nf = lambda: Cut.__subclasses__()",
         "f = lambda: globals().get('HI', 0)",
         "f = lambda: ('HI' in globals(), globals()['LO'])",
         "find = lambda kind: kind.__subclasses__()\nf = lambda: find(Cut)",
@@ -238,6 +239,36 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
             marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
         ),
         """
+        class Cell:
+            def __init__(self, number): self.number, self.near = number, set()
+            def __hash__(self): return self.number
+            def __eq__(self, other): return self.number == other.number
+            def touches(self): return self in FIRST.near, COUNTS[self], ORDER.get((self, 1))
+        FIRST, second = Cell(1), Cell(2)
+        FIRST.near.add(second), second.near.add(FIRST)
+        COUNTS, ORDER = collections.Counter([second]), collections.OrderedDict({(second, 1): 5})
+        f = lambda: Cell(2).touches()
+        """,
+        """
+        @dataclasses.dataclass
+        class Part:
+            number: int
+            def is_main(self): return self is MAIN
+        Kind = enum.Enum("Kind", {"MAIN": (MAIN := Part(1))})
+        f = lambda: Kind.MAIN.value.is_main()
+        """,
+        pytest.param(
+            """
+            @dataclasses.dataclass(frozen=True)
+            class Channel:
+                number: int
+                def is_dead(self): return self in DEAD
+            DEAD = frozenset({Channel(1)})
+            f = lambda: Channel(1).is_dead()
+            """,
+            marks=pytest.mark.xfail(strict=True, raises=RuntimeError, reason="it is refused"),
+        ),
+        """
         def make(total=0):
             def add(x): nonlocal total; total += x
             return add, lambda: total
@@ -263,10 +294,21 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
             marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
         ),
     ],
-    ids=["keys", "state", "singleton", "tuple", "nonlocal", "override", "slots"],
+    ids=[
+        "keys",
+        "state",
+        "singleton",
+        "tuple",
+        "cycle",
+        "enum",
+        "frozen",
+        "nonlocal",
+        "override",
+        "slots",
+    ],
 )
 def test_what_refers_to_each_other_is_put_together_as_it_was(mapped, cells):
-    function = notebook("import dataclasses, typing" + textwrap.dedent(cells))
+    function = notebook("import collections, dataclasses, enum, typing" + textwrap.dedent(cells))
     try:
         assert mapped(function) == function()
     except (TypeError, pickle.UnpicklingError) as error:
@@ -281,13 +323,23 @@ def test_what_refers_to_each_other_is_put_together_as_it_was(mapped, cells):
         "f = lambda: ('model' in globals(), {'table': 1})",
         "def f():\n class Run: table = 1; rows = table\n return Run.rows",
         "class L(Logger): manager = Logger.manager\nf = lambda: L.manager is Logger.manager",
+        "class Step:\n made = []\n def __init_subclass__(cls): Step.made.append(1)\n"
+        "class Last(Step): pass\nf = lambda: (Step.made, len(Step.__subclasses__()))",
+        "def f():\n if 'table' not in globals(): globals()['table'] = bytes(10**6)\n"
+        " return len(globals()['table'])",
     ],
-    ids=["subclass", "key", "body", "repeat"],
+    ids=["subclass", "key", "body", "repeat", "hook", "cache"],
 )
 def test_bystanders_are_not_sent(mapped, cells):
     start = "import threading\nfrom logging import Logger\n"
     function = notebook(f"{start}lock, table = threading.Lock(), bytes(10**6)\n{cells}")
     assert mapped(function) == function() and len(mapped_task.pack(function)) < 10_000
+
+
+@pytest.mark.xfail(strict=True, raises=TypeError, reason="journal/bugs/map-drops-subclasses.md")
+def test_nor_is_a_subclass_of_a_sent_class_whose_subclasses_nothing_seeks():
+    cells = "import threading\nclass Store: pass\nclass Base(Store): lock = threading.Lock()\n"
+    mapped_task.pack(notebook(cells + "f = lambda: (Store, int.__subclasses__())"))
 
 
 def test_a_query_gets_a_global_of_any_size_that_can_be_sent():

@@ -32,6 +32,7 @@ from cloudpickle.cloudpickle import (
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
 MOST_UNNAMED_BYTES = 20_000_000  # all that a campaign may send
+_SUBCLASSES = "its subclasses"  # a key in the body of a class, which no attribute has
 _CACHED = type(functools.lru_cache(int))
 _MARKERS = {
     id(it): name for name, it in vars(dataclasses).items() if name in ("MISSING", "KW_ONLY")
@@ -51,12 +52,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     A class keeps its slots and its order, and the members of an enumeration their attributes.
     """
 
-    def __init__(self, file: io.BufferedIOBase, sends_unnamed: bool = True) -> None:
+    def __init__(
+        self, file: io.BufferedIOBase, sends_unnamed: bool = True, sends_subclasses: bool = False
+    ) -> None:
         super().__init__(file)
-        self._sends_unnamed = sends_unnamed
+        self._sends_unnamed, self._sends_subclasses = sends_unnamed, sends_subclasses
         self._cells: dict[int, tuple[CellType, CellType]] = {}  # by id: each, and its new one
-        self._classes: list[type] = []  # those that it has sent whole
-        self._seeks_subclasses = False
+        self.seeks_subclasses = False  # some code that it has sent does
 
     def reducer_override(self, value: Any) -> Any:
         if id(value) in _MARKERS:  # which are compared by identity
@@ -75,28 +77,23 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
                 reduced[2][0].pop(name, None)
             reduced[2][1].update({it.name: _attributes(it) for it in value})
         elif maker is _make_skeleton_class:
-            self._classes.append(value)
             _restore_body(value, reduced[2][0])
             if _takes_slots(value):
                 reduced[1][3]["__slots__"] = value.__slots__
+            if self._sends_subclasses:  # first, to be made in their order, and before any hook
+                body = {_SUBCLASSES: type.__subclasses__(value)} | reduced[2][0]
+                return *reduced[:2], (body, reduced[2][1]), *reduced[3:]
         elif maker is _make_function:
             self._complete(value, reduced[2][1])
             return maker, (*reduced[1][:-1], self._shared_cells(value)), *reduced[2:]
         return reduced
-
-    def sought_subclasses(self) -> list[type]:
-        """Give the subclasses of the classes that it has sent, if any sent code looks for some."""
-        found: list[type] = []
-        for kind in self._classes if self._seeks_subclasses else ():
-            found += type.__subclasses__(kind)
-        return list(dict.fromkeys(found))
 
     def _complete(self, function: FunctionType, state: dict[str, Any]) -> None:
         """Add the globals and submodules that cloudpickle has missed."""
         if self._sends_unnamed:
             state["__globals__"] = _unnamed_globals(function) | state["__globals__"]
         codes = _within(function.__code__, CodeType)
-        self._seeks_subclasses |= any("__subclasses__" in code.co_names for code in codes)
+        self.seeks_subclasses |= any("__subclasses__" in code.co_names for code in codes)
         for code in codes[1:]:
             found = _find_imported_submodules(code, state["__globals__"].values())
             state["_cloudpickle_submodules"] += found
@@ -141,7 +138,7 @@ def _unnamed_globals(function: FunctionType) -> dict[str, Any]:
 
 def _looked_up(code: CodeType) -> Iterator[str]:
     """Give the globals that a class's body reads, and the texts that are sought in `globals()`."""
-    own, steps = {"__annotations__"}, []
+    own, steps, sought = {"__annotations__"}, [], set[str]()
     for step in dis.get_instructions(code):
         if step.opname == "STORE_NAME":
             own.add(step.argval)
@@ -153,14 +150,15 @@ def _looked_up(code: CodeType) -> Iterator[str]:
         first, second, third = steps[at : at + 3]
         if first.argval == "globals" and second.argval == "get":
             key = third
-        elif first.argval == "globals" and third.opname.startswith("BINARY_"):
+        elif first.argval == "globals" and third.opname.startswith(("BINARY_", "STORE_SUBSCR")):
             key = second
         elif second.argval == "globals" and third.opname == "CONTAINS_OP":
             key = first
         else:
             continue
         if key.opname == "LOAD_CONST" and isinstance(key.argval, str):
-            yield key.argval
+            (own if third.opname == "STORE_SUBSCR" else sought).add(key.argval)
+    yield from sought - own  # what it sets itself is a cache
 
 
 def _within(value: Any, kind: type) -> list[Any]:
@@ -224,26 +222,21 @@ class Reader(pickle.Unpickler):
     cloudpickle would give them the task's copies of their methods, with the task's globals. It also
     makes spare classes, which a hook such as `__init_subclass__` would see.
 
-    An object in the globals of its own class's methods is built before the class has them. If that
-    would have used one, all is loaded a second time, with the classes whole.
+    An object in the globals of its own class's methods is built before the class has them. So its
+    `__setstate__` is called late, and what has it as a key is hashed again.
     """
 
     def __init__(self, file: io.BufferedIOBase) -> None:
         super().__init__(file)
-        self._file, self._start = file, file.tell()
         self._new: dict[str, type] = {}
-        self._was_early = False
-        self.second: Reader | None = None
+        self._hashed_early = False
 
     def load(self) -> Any:
         try:
             loaded = super().load()
-            if not self._was_early:
-                return loaded
-            self._file.seek(self._start)
-            self.second = Reader(self._file)
-            self.second._new = self._new
-            return pickle.Unpickler.load(self.second)
+            for part in self.memo.copy().values() if self._hashed_early else ():
+                _hash_again(part)
+            return loaded
         except BaseException:
             for key in self._new:  # they may be half made
                 del KNOWN_CLASSES[key]
@@ -259,24 +252,45 @@ class Reader(pickle.Unpickler):
 
         def fill(kind: Any, state: Any) -> None:
             if kind in new.values():
-                if state[0].keys() & {"__hash__", "__setstate__"} and not self._was_early:
-                    built = set(map(type, self.memo.copy().values()))
-                    self._was_early = any(kind in it.__mro__ for it in built)
+                state[0].pop(_SUBCLASSES, None)
+                lacked_state = not hasattr(kind, "__setstate__")
                 found(kind, state)
+                if state[0].get("__hash__") or "__setstate__" in state[0]:
+                    self._finish_objects(kind, lacked_state)
                 for member, attributes in state[1].items():
                     vars(kind[member]).update(attributes)
 
         ours = {"_make_skeleton_class": make, "_make_skeleton_enum": make, "_class_setstate": fill}
         return ours.get(name, found) if module.startswith("cloudpickle.") else found
 
+    def _finish_objects(self, kind: Any, lacked_state: bool) -> None:
+        early = {id(it): it for it in self.memo.copy().values() if kind in type(it).__mro__}
+        self._hashed_early |= bool(early)
+        for it in early.values() if lacked_state else ():
+            method = getattr(type(it), "__setstate__", None)
+            if method and method is vars(kind).get("__setstate__") and getattr(it, "__dict__", 0):
+                state = vars(it).copy()
+                vars(it).clear()
+                method(it, state)
+
+
+def _hash_again(part: Any) -> None:
+    """Mend a set or a dict that cannot find its own keys."""
+    base: Any = next((it for it in (dict, set, frozenset) if it in type(part).__mro__), None)
+    if not base or all(base.__contains__(part, key) for key in base.__iter__(part)):
+        return
+    if base is frozenset:
+        raise RuntimeError("a frozenset that its members' methods read cannot be sent: use a set")
+    items = list(dict.items(part) if base is dict else set.__iter__(part))
+    part.clear()
+    part.update(dict(items) if base is dict else items)
+
 
 def pack(function: Any) -> bytes:
-    subclasses: list[type] = []  # they go first, to be made in their order
-    while True:
-        (pickler := _Pickler(packed := io.BytesIO())).dump((subclasses, function))
-        if len(sought := pickler.sought_subclasses()) <= len(subclasses):
-            return pickle.dumps((PYTHON, packed.getvalue()), protocol=4)
-        subclasses = sought
+    (pickler := _Pickler(packed := io.BytesIO())).dump(function)
+    if pickler.seeks_subclasses:
+        _Pickler(packed := io.BytesIO(), sends_subclasses=True).dump(function)
+    return pickle.dumps((PYTHON, packed.getvalue()), protocol=4)
 
 
 def unpack(sent: Path) -> Any:
@@ -288,10 +302,10 @@ def unpack(sent: Path) -> Any:
             "give `map` a `container`, or an `env` whose PATH leads to the same version"
         )
     KNOWN_CLASSES.clear()  # or it would get the last task's classes again
-    _, loaded = (reader := Reader(io.BytesIO(function))).load()
+    loaded = (reader := Reader(io.BytesIO(function))).load()
     _PARTS.clear()
     classes = set(map(id, KNOWN_CLASSES.values()))
-    for number, part in (reader.second or reader).memo.copy().items():
+    for number, part in reader.memo.copy().items():
         if id(part) in classes or _cannot_be_imported(part):
             _PARTS[number] = part
     return loaded
