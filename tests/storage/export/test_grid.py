@@ -391,3 +391,36 @@ async def test_a_site_that_takes_no_write_still_shows_its_files(rig, grid, monke
         monkeypatch.setattr(server, "put", put)
     assert (await find(rig, url, its)).found == [True]
     assert "no space" in (await find(rig, url, packed(2, {"b": SMALL}))).outage
+
+
+@pytest.mark.parametrize(
+    "grid",
+    ["roots", pytest.param("davs", marks=known("journal/bugs/space-in-name-at-redirector.md"))],
+    indirect=True,
+)
+async def test_a_name_with_a_space_arrives_though_a_manager_remembers_its_absence(
+    rig, grid, monkeypatch
+):
+    """The manager is played: it hears of no move to such a name, and only a refresh tells it."""
+    server, missed = SERVERS[grid.scheme], set()
+
+    def is_folder(self, path, ask=server.is_folder):
+        if (found := None if path in missed else ask(self, path)) is None and " " in path:
+            missed.add(path)
+        return found
+
+    def facts(self, path, checksum, ask=server.facts):
+        return None if path in missed else ask(self, path, checksum)
+
+    def call(self, verb, *paths, ask=Xrootd._call, **more):
+        result = ask(self, verb, *paths, **more)
+        if verb == "refresh":
+            missed.discard(*paths)
+        return result
+
+    monkeypatch.setattr(server, "is_folder", is_folder)
+    monkeypatch.setattr(server, "facts", facts)
+    monkeypatch.setattr(Xrootd, "_call", call)
+    answer = await deliver(rig, serve(grid, rig), await parcel(rig, 1, {"a b": SMALL}, OWN))
+    need(tree(grid.out) == {"1-id/a b": SMALL})
+    assert arrived(answer) == [1]

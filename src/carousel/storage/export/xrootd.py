@@ -136,7 +136,11 @@ class Xrootd:
         self._unless_there("mkdir", path)
 
     def move(self, old: str, new: str, overwrite: bool = False) -> bool:
-        return self._unless_there("mv", old, new)
+        """A manager does not hear of a new name with a space, and would go on denying it."""
+        if (moved := self._unless_there("mv", old, new)) and " " in self._root + new:
+            with contextlib.suppress(_Failed):  # the look that follows says whether it is there
+                self._call("refresh", new)
+        return moved
 
     def remove(self, path: str) -> None:
         self._if_there("rm", path)

@@ -62,6 +62,9 @@ class _Call:
     def is_redirector(self, _: str) -> bool:
         return bool(_result(self._files.protocol()).hostinfo & HostTypes.IS_MANAGER)
 
+    def refresh(self, path: str) -> None:
+        _result(self._files.locate(path, OpenFlags.REFRESH))
+
     def mkdir(self, path: str) -> None:
         _result(self._files.mkdir(path, MkDirFlags.MAKEPATH, 0o755))
 
