@@ -9,9 +9,12 @@
 **Fix.** The parent stops once its outputs that stay for such a file fill the group's limit. Those that have yet to be read are taken to stay as often as the others did. `why` names the file and `--discard-unread`.
 A suspended step no longer frees its parent. The script holds, also with `--control` and `--suspended`.
 
-**Tests.** `tests/core/outputs/test_group_room.py`: `outputs_that_stay_for_an_unread_file_count_towards_the_limit`, and the next two.
+**Tests.** `tests/core/outputs/test_group_room.py`: `outputs_that_stay_for_an_unread_file_count_towards_the_limit`, and the next three.
 
-**Cost.** If the first outputs that a step reads all stay and later ones would not, the parent waits at the limit until one has gone. If the step needs more outputs for that, it waits for its owner.
+**Cost.** If the first outputs that a step reads all stay and later ones would not, the parent waits at the limit until one has gone.
+
+**The fix made a bug,** which another model found. Four of the first ten outputs stayed, and no later one. The estimate stopped the parent at 13 of 40, and its step waited for its next ten for good. We had taken that for a rare cost.
+Beside a step that gathers, or has `with_raw`, only outputs that have stayed now count. Any other step reads what there is, and so soon corrects the estimate.
 
 **Not chosen.** Counting only those that have stayed lets a parent run far ahead of a slow step. Ending the exemption at the first such output would pace a whole production for one stray file.
 

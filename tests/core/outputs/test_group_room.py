@@ -196,13 +196,13 @@ def test_an_intermediate_step_still_reads_the_outputs_that_fill_its_groups_room(
     site.until(lambda: site.status("skim").committed == 5)  # so they can be deleted
 
 
-def with_a_log(every, reading=None, **spec):
+def with_a_log(every, reading=None, step_s=200, **spec):
     """Each so many outputs have a file that the step does not read."""
     site = Works(40)
     site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
     site.makes["reco"] = lambda key: ["x.root", *["log"] * (key % every == 0)]
     site.head("reco", group="students", intermediate=True, **spec)
-    site.step("skim", "reco", {"files": ["*.root"], **(reading or {})}, seconds=200)
+    site.step("skim", "reco", {"files": ["*.root"], **(reading or {})}, seconds=step_s)
     return site
 
 
@@ -230,6 +230,14 @@ def test_a_few_such_outputs_stop_no_production(reading):
     site = with_a_log(20, reading)
     site.settle()
     assert len(site.kept("reco")) == 2
+
+
+@pytest.mark.parametrize("reading", [{}, {"files_per_task": 10}, {"with_raw": True}])
+def test_nor_do_they_if_they_come_first(reading):
+    site = with_a_log(1, reading, step_s=1)
+    site.makes["reco"] = lambda key: ["x.root", *["log"] * (key < 4)]
+    site.settle()
+    assert site.kept("reco") == [0, 1, 2, 3]
 
 
 def test_a_suspended_sum_does_not_let_a_group_pass_its_limit():

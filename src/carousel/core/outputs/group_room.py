@@ -21,6 +21,7 @@ from carousel.core.context import Context
 from carousel.core.outputs.deletion import MAX_NAMED
 from carousel.core.outputs.needs import PAGE_TASKS, count_removed, pages
 from carousel.core.outputs.room import capacity_bytes
+from carousel.protocol.commands import Reading
 from carousel.protocol.storage import FREE_AGAIN_FRACTION
 
 GROUP_FRACTION = 3 / 4  # of the room that the other groups leave
@@ -166,7 +167,8 @@ class GroupRoom:
 
     def leftovers_fill(self, root: Campaign, room_bytes: float) -> bool:
         """Say whether its outputs that stay for an unread file take this much. Those that have yet
-        to be read are taken to stay as often as the others did.
+        to be read are taken to stay as often as the others did, unless a step could not read them
+        without more.
         """
         if not (stayed := self._leftovers(root)):
             return False
@@ -174,6 +176,9 @@ class GroupRoom:
         made_bytes = sum([count * member.mean_output_bytes for member, count in made.items()])
         kept_bytes = sum(map(self.kept_bytes, root.family))
         stayed_bytes = stayed * made_bytes / sum(made.values())
+        readings = (it.spec.outputs_of for it in root.readers if not it.ended)
+        if any(its and (_gathers(its) or its.with_raw) for its in readings):
+            return stayed_bytes >= room_bytes
         odds = stayed_bytes / (stayed_bytes + made_bytes - kept_bytes)
         return stayed_bytes + odds * (kept_bytes - stayed_bytes) >= room_bytes
 
@@ -183,11 +188,14 @@ def _has_a_working_step(root: Campaign) -> bool:
     for reader, _ in consumers(root, root.facts.onlookers):
         is_going = not reader.ended and reader.facts.phase != r.Phase.SUSPENDED
         if (its := reader.spec.outputs_of) and is_going:
-            gathers = its.files_per_task or its.bytes_per_task or its.group_by
-            needs_more = its.with_raw or (gathers and not reader.unfinished)
+            needs_more = its.with_raw or (_gathers(its) and not reader.unfinished)
             if needs_more or any(reader.facts.counts[COMMITTED:]):
                 return True
     return False
+
+
+def _gathers(reading: Reading) -> bool:
+    return bool(reading.files_per_task or reading.bytes_per_task or reading.group_by)
 
 
 def _part_of(room_bytes: float) -> float:
