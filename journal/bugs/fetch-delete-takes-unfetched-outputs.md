@@ -9,7 +9,10 @@ But only those two are final. A delete after a fetch does not look at the destin
 
 **Fix.** Such an output is a failure of the fetch, like one that is `out_of_reach`, so nothing is deleted. `Fetched.dropped` no longer counts it. A map's `results(partial=True)` had passed over it by the same count, and now raises.
 
-**Test.** `tests/client/test_fetching.py`, `test_a_delivered_output_whose_nodes_are_away_stops_the_delete`.
+**The fix made a bug,** which another model found. After a restore that had forgotten a delete, those outputs were `delivered` for good, and `--fetch --delete` never deleted the others, with every node up.
+The manifest did not say whether a copy could still come back. It now has the column `gone`, and an output for which all nodes have been searched counts as dropped, as before.
 
-**Cost.** If both of an output's nodes are gone for good, `--fetch --delete` deletes nothing, as with a lost output. A plain `--delete` afterwards does it, once the files are seen at the destination.
+**Test.** `tests/client/test_fetching.py`, `test_a_delivered_output_that_no_node_shows_stops_the_delete_unless_it_is_gone`.
+
+**Cost.** `--fetch --delete` deletes nothing until such nodes are back or declared destroyed. A plain `--delete` does not wait for that, once the files are seen at the destination.
 Looking for the unfetched ones at the destination would have kept the one command, but the manual promises that all are fetched first.
