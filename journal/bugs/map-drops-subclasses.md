@@ -1,18 +1,21 @@
-# Cuts that a mapped function looked for were missing in its task
+# Cuts that a mapped function looks for are missing in its task
 
-Found by a model tester, on real processes. 0.4.0 has it too. **Open** for a function that goes through all globals, or makes up their names.
+**Open.** Found by a model tester, on real processes. 0.4.0 has it too.
 
-**How it showed.** `Cut.__subclasses__()` was empty, so all 1,000 events passed, and not 290. `globals().get("CUT", 0)` gave 0.
+**How it showed.** `Cut.__subclasses__()` was empty, so all 1,000 events passed, and not 290. `globals().get("CUT", 0)` gave 0. There was no error.
 
 **Cause.** cloudpickle sends only the globals that the byte code names.
 
-**Fix.** If any sent code names `__subclasses__`, each notebook class that is sent brings its subclasses, in their order. A text that is looked up in `globals()` brings that global.
+**Tried, and undone.** Each of these passed that tester's script. A second model tester then broke [sound maps](map-fixes-send-bystanders.md) with each.
 
-**Wrong guess.** That all of the notebook's subclasses could go, and all globals that a text names. That [stopped sound maps](map-fixes-send-bystanders.md).
+| what was sent too | what broke |
+| --- | --- |
+| All of the notebook's subclasses | An unrelated one with a lock, a table or an unsent module stopped the map. A hook ran twice, and the order was wrong, in silence |
+| The subclasses of each class that is sent, ahead of the function | Another class's hook doubled a list: 250 for 500 |
+| The same, inside their base's state | Another class's subclass with a lock got the map refused |
+| Beside `globals()`, each global that any text names | The keys `"pt"` and `"eta"` sent arrays of 8 MB |
+| Only those that are looked up there | Two caches of 12 MB, which the function would have made itself, passed the limit |
 
-**Cost.** Such a map is refused if one of those subclasses cannot be pickled, and its workers need their libraries.
+**Why it is not refused.** That code names `__subclasses__` or `globals` does not show that anything is missing. `if "model" not in globals()` and `eval(text, globals())` are sound, and 0.4.0 runs them.
 
-**Left.** `globals().items()`, `getattr(sys.modules[__name__], "CUT", 0)` and the `__subclasses__()` of a library's class still see too little, with no error. Two cures were considered, and not built.
-A refusal would stop the sound `if "model" not in globals()` and `eval(text, globals())`, which 0.4.0 runs. To send every global would bring a notebook's history, and modules that the workers lack.
-
-**Test.** `test_a_function_finds_what_its_byte_code_does_not_name`, with an expected failure for what is left.
+**Test.** `test_a_function_finds_what_its_byte_code_does_not_name`, which is expected to fail. `test_bystanders_are_not_sent` has what a fix must spare.

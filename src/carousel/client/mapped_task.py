@@ -5,15 +5,12 @@ It runs under the task's own Python, and so imports nothing of Tape Carousel.
 
 import contextlib
 import dataclasses
-import dis
 import functools
-import inspect
 import io
 import pickle
 import re
 import sys
 from abc import ABCMeta
-from collections.abc import Iterator
 from enum import Enum
 from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
@@ -22,17 +19,11 @@ from typing import Any
 
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_ID as KNOWN_CLASSES
-from cloudpickle.cloudpickle import (
-    _find_imported_submodules,
-    _make_function,
-    _make_skeleton_class,
-    _make_skeleton_enum,
-)
+from cloudpickle.cloudpickle import _make_function, _make_skeleton_class, _make_skeleton_enum
 
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
-MOST_UNNAMED_BYTES = 20_000_000  # all that a campaign may send
-_SUBCLASSES = "its subclasses"  # a key in the body of a class, which no attribute has
+MOST_QUERIED_BYTES = 20_000_000  # all that a campaign may send
 _CACHED = type(functools.lru_cache(int))
 _MARKERS = {
     id(it): name for name, it in vars(dataclasses).items() if name in ("MISSING", "KW_ONLY")
@@ -52,13 +43,10 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     A class keeps its slots and its order, and the members of an enumeration their attributes.
     """
 
-    def __init__(
-        self, file: io.BufferedIOBase, sends_unnamed: bool = True, sends_subclasses: bool = False
-    ) -> None:
+    def __init__(self, file: io.BufferedIOBase, follows_queries: bool = True) -> None:
         super().__init__(file)
-        self._sends_unnamed, self._sends_subclasses = sends_unnamed, sends_subclasses
+        self._follows_queries = follows_queries
         self._cells: dict[int, tuple[CellType, CellType]] = {}  # by id: each, and its new one
-        self.seeks_subclasses = False  # some code that it has sent does
 
     def reducer_override(self, value: Any) -> Any:
         if id(value) in _MARKERS:  # which are compared by identity
@@ -80,23 +68,13 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             _restore_body(value, reduced[2][0])
             if _takes_slots(value):
                 reduced[1][3]["__slots__"] = value.__slots__
-            if self._sends_subclasses:  # first, to be made in their order, and before any hook
-                body = {_SUBCLASSES: type.__subclasses__(value)} | reduced[2][0]
-                return *reduced[:2], (body, reduced[2][1]), *reduced[3:]
         elif maker is _make_function:
-            self._complete(value, reduced[2][1])
+            queried = _queried(value.__code__) if self._follows_queries else set()
+            for name in sorted(queried & value.__globals__.keys()):
+                if _is_easy_to_send(named := value.__globals__[name]):
+                    reduced[2][1]["__globals__"][name] = named
             return maker, (*reduced[1][:-1], self._shared_cells(value)), *reduced[2:]
         return reduced
-
-    def _complete(self, function: FunctionType, state: dict[str, Any]) -> None:
-        """Add the globals and submodules that cloudpickle has missed."""
-        if self._sends_unnamed:
-            state["__globals__"] = _unnamed_globals(function) | state["__globals__"]
-        codes = _within(function.__code__, CodeType)
-        self.seeks_subclasses |= any("__subclasses__" in code.co_names for code in codes)
-        for code in codes[1:]:
-            found = _find_imported_submodules(code, state["__globals__"].values())
-            state["_cloudpickle_submodules"] += found
 
     def _shared_cells(self, function: FunctionType) -> tuple[CellType, ...]:
         """cloudpickle would give each function its own copy of a `nonlocal`."""
@@ -106,7 +84,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
 class _SmallFile(io.BytesIO):
     def write(self, data: Any) -> int:
-        if self.tell() + memoryview(data).nbytes > MOST_UNNAMED_BYTES:
+        if self.tell() + memoryview(data).nbytes > MOST_QUERIED_BYTES:
             raise OverflowError
         return super().write(data)
 
@@ -114,58 +92,17 @@ class _SmallFile(io.BytesIO):
 def _is_easy_to_send(value: Any) -> bool:
     """A text may only seem to name it, so it must not get the map refused."""
     with contextlib.suppress(Exception):
-        _Pickler(_SmallFile(), sends_unnamed=False).dump(value)
+        _Pickler(_SmallFile(), follows_queries=False).dump(value)
         return True
     return False
 
 
-def _unnamed_globals(function: FunctionType) -> dict[str, Any]:
-    """Give the globals that it may use though cloudpickle sees no use."""
-    codes = _within(function.__code__, CodeType)
-    used, named = {name for code in codes for name in code.co_names}, set[str]()
-    defaults = function.__defaults__, *(function.__kwdefaults__ or {}).values()
-    for code in codes:
-        if used & {"query", "eval"}:  # as in pandas's `query("a > @CUT")`
-            own = [it for it in code.co_consts if not isinstance(it, CodeType)]
-            texts = " ".join(_within((*own, *defaults), str))
-            hidden = {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
-            named |= set(re.findall(r"\B@(\w+)", texts)) - hidden
-        if "globals" in code.co_names or not code.co_flags & inspect.CO_OPTIMIZED:
-            named.update(_looked_up(code))
-    found = {name: function.__globals__[name] for name in sorted(named & {*function.__globals__})}
-    return {name: it for name, it in found.items() if _is_easy_to_send(it)}
-
-
-def _looked_up(code: CodeType) -> Iterator[str]:
-    """Give the globals that a class's body reads, and the texts that are sought in `globals()`."""
-    own, steps, sought = {"__annotations__"}, [], set[str]()
-    for step in dis.get_instructions(code):
-        if step.opname == "STORE_NAME":
-            own.add(step.argval)
-        elif step.opname == "LOAD_NAME" and step.argval not in own:
-            yield step.argval
-        if step.opname not in ("PUSH_NULL", "PRECALL", "CALL", "EXTENDED_ARG"):
-            steps.append(step)
-    for at in range(len(steps) - 2):
-        first, second, third = steps[at : at + 3]
-        if first.argval == "globals" and second.argval == "get":
-            key = third
-        elif first.argval == "globals" and third.opname.startswith(("BINARY_", "STORE_SUBSCR")):
-            key = second
-        elif second.argval == "globals" and third.opname == "CONTAINS_OP":
-            key = first
-        else:
-            continue
-        if key.opname == "LOAD_CONST" and isinstance(key.argval, str):
-            (own if third.opname == "STORE_SUBSCR" else sought).add(key.argval)
-    yield from sought - own  # what it sets itself is a cache
-
-
-def _within(value: Any, kind: type) -> list[Any]:
-    """Give all of one kind among this code or constant, and those that it holds."""
-    parts = value.co_consts if type(value) is CodeType else value
-    inner = parts if type(parts) in (tuple, frozenset) else ()
-    return [value] * (type(value) is kind) + [it for part in inner for it in _within(part, kind)]
+def _queried(code: CodeType) -> set[str]:
+    """Give the globals that only a text names, as in pandas's `query("a > @CUT")`."""
+    texts = code.co_consts if {"query", "eval"}.intersection(code.co_names) else ()
+    names = {name for it in texts if isinstance(it, str) for name in re.findall(r"\B@(\w+)", it)}
+    names -= {*code.co_varnames, *code.co_cellvars, *code.co_freevars}
+    return names.union(*[_queried(it) for it in code.co_consts if isinstance(it, CodeType)])
 
 
 def _restore_body(kind: type, body: dict[str, Any]) -> None:
@@ -252,7 +189,6 @@ class Reader(pickle.Unpickler):
 
         def fill(kind: Any, state: Any) -> None:
             if kind in new.values():
-                state[0].pop(_SUBCLASSES, None)
                 lacked_state = not hasattr(kind, "__setstate__")
                 found(kind, state)
                 if state[0].get("__hash__") or "__setstate__" in state[0]:
@@ -287,9 +223,7 @@ def _hash_again(part: Any) -> None:
 
 
 def pack(function: Any) -> bytes:
-    (pickler := _Pickler(packed := io.BytesIO())).dump(function)
-    if pickler.seeks_subclasses:
-        _Pickler(packed := io.BytesIO(), sends_subclasses=True).dump(function)
+    _Pickler(packed := io.BytesIO()).dump(function)
     return pickle.dumps((PYTHON, packed.getvalue()), protocol=4)
 
 
