@@ -6,10 +6,10 @@ Found by a model tester, on real processes.
 
 **Cause.** The [look](../seen-before-removal.md) came only before the tombstones. A slow manifest, a long batch and a failed order all came between it and the removal.
 
-**Fix.** Each order to remove files, and each repeat, follows a look of its own. A node also gives up a removal that has been held up for two minutes, as by a hung share, so that the leader looks again.
+**Fix.** Each order to remove files, and each repeat, follows a look of its own. An order also [lapses](late-removal-after-collect-has-spared.md) when the leader stops waiting for it.
 
-**Test.** `tests/core/outputs/test_lookout.py`, `test_a_removal_that_comes_late_has_the_successors_seen_again`; `tests/storage/export/test_folder_doubts.py`, `test_a_removal_lapses_if_its_share_hangs`.
+**Test.** `tests/core/outputs/test_lookout.py`, `test_a_removal_that_comes_late_has_the_successors_seen_again`.
 
-**Cost.** Successors are looked for twice. An output can keep its files though it has a tombstone, as it already could after a failover. The one request that hangs may still remove its file.
+**Cost.** Successors are looked for twice. An output can keep its files though it has a tombstone, as it already could after a failover.
 
 **What else was considered.** To begin the batch again after a failure, as a new leader does, would write a manifest every 10 s for as long as the outage lasts.

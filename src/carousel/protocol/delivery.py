@@ -1,5 +1,6 @@
 """What the leader has storage nodes do at a destination. docs/storage.md describes manifests."""
 
+import math
 from collections.abc import Sequence
 from typing import Literal
 
@@ -203,6 +204,7 @@ class RemoveFiles(Message):
     routes: list[Target] = []
     mounts: list[str] = []  # as in OpenDestination
     on_tape: bool = False  # the site can say what it has archived
+    within_s: float = math.inf  # then it lapses, since the leader looks again and may spare them
 
 
 class FindOutputs(Message):
@@ -215,6 +217,7 @@ class FindOutputs(Message):
     on_tape: bool = False  # a file counts only if the site has it on tape
     routes: list[Target] = []
     mounts: list[str] = []  # as in OpenDestination
+    past_errors: bool = False  # a file that fails counts as missing, if its place is sound
 
 
 Order = DeliverOutputs | OpenDestination | WriteManifest | ReadManifests | RemoveFiles | FindOutputs

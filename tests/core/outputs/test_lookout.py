@@ -594,14 +594,40 @@ def test_a_drop_at_a_slow_store_does_not_wait_until_its_look_is_old():
     assert not site.kept("calib") and not site.orders_of("DeliverOutputs")
 
 
-def test_nothing_is_dropped_by_a_look_that_ends_in_an_outage(monkeypatch):
+def test_a_look_that_ends_in_an_outage_has_not_been_in_vain(monkeypatch):
     monkeypatch.setattr(lookout, "ROUND_S", 1_000)
     site = Slow(drop=True)
     site.fails = lambda: ("t1", "50.dat") in site.seen
     site.step("skim", "calib", {"files_per_task": 400}, seconds=1_000)
     site.until(site.fails)
     site.wait(500)
-    assert len(site.kept("calib")) == 4 and site.engine.outputs.deliveries.alarms()
+    assert site.kept("calib") == [1, 2, 3] and site.engine.outputs.deliveries.alarms()
+
+
+def test_a_file_that_fails_holds_up_no_other_drop_once_other_nodes_have_tried():
+    def carry_out(order):
+        if isinstance(order, m.FindOutputs) and order.parcels[0].task == "t0":
+            looks.append(order.past_errors)
+            if not order.past_errors:
+                return m.OrderDone(order.token, "Permission denied")
+            del site.places[URL].files["reco/t0/out"]
+        return Moving.carry_out(site, order)
+
+    site, looks = Moving(settle=False, drop=True), []
+    site.step("skim", "reco", {"files_per_task": 4}, seconds=1_000)
+    site.carry_out = carry_out
+    site.wait(5_000)
+    assert looks == [False, False, False, True] and not site.kept("reco")
+    assert len(site.places[URL].files) == 4
+
+
+def test_a_removal_lapses_when_the_leader_stops_waiting_for_it():
+    site = Moving(path=OWN)
+    site.redo("reco", range(4))
+    site.settle()
+    site.holds = lambda order: isinstance(order, m.RemoveFiles)
+    site.collect()
+    assert [it.within_s for it in site.orders_of("RemoveFiles")] == [10, 20, 40, 80]
 
 
 def test_a_delete_looks_for_outputs_that_a_step_may_read_before_it_is_carried_out():

@@ -171,18 +171,18 @@ async def test_a_file_in_a_bare_mount_point_is_not_seen(rig, tmp_path):
     assert "nothing mounted" in answer.outage and not answer.found
 
 
-@pytest.mark.parametrize(("each_s", "left"), [(0.9, 0), (1.1, 2)])
-async def test_a_removal_lapses_if_its_share_hangs(rig, tmp_path, monkeypatch, each_s, left):
+@pytest.mark.parametrize(("each_s", "left"), [(4, 0), (6, 1), (11, 2)])
+async def test_a_removal_lapses_at_its_time_limit(rig, tmp_path, monkeypatch, each_s, left):
     def remove(*given, then=folder.Folder.remove):
         then(*given)
-        clock[0] += each_s * 120
+        clock[0] += each_s
 
     its = await parcel(rig, 1, dict.fromkeys("abc", SMALL), "{output_id}/{file}")
     await deliver(rig, out := tmp_path / "out", its)
     entries, clock = [parcels.entry("collected", its, its.templates)], [0.0]
     monkeypatch.setattr(export, "time", SimpleNamespace(monotonic=lambda: clock[0]))
     monkeypatch.setattr(folder.Folder, "remove", remove)
-    answer = await rig.ask(lambda token: m.RemoveFiles(token, str(out), "", entries))
+    answer = await rig.ask(lambda token: m.RemoveFiles(token, str(out), "", entries, within_s=10))
     assert len(tree(out)) == left and ("lapsed" in answer.outage) == bool(left)
 
 
@@ -198,4 +198,5 @@ async def test_one_folder_that_fails_keeps_no_other_from_being_seen(
     its = [await parcel(rig, n, {"a": SMALL}, "{output_id}/{file}") for n in (1, 2)]
     await deliver(rig, out := tmp_path / "out", *its)
     monkeypatch.setattr(Path, "lstat", lstat)
-    assert (await find(rig, out, *its)).found == [False, True]
+    assert "it fails" in (await find(rig, out, *its)).outage  # another node may see it
+    assert (await find(rig, out, *its, past_errors=True)).found == [False, True]

@@ -319,7 +319,9 @@ class Clerk:
         how = outlet.routes(there), self._context.catalog.site.mounts, there.until == "on_tape"
         self._rested()
         self.runner.send(
-            lambda token: RemoveFiles(token, outlet.url, outlet.mark, some, *how),
+            lambda token: RemoveFiles(
+                token, outlet.url, outlet.mark, some, *how, self.runner.limit_s
+            ),
             lambda _: self._removed(some),
         )
 

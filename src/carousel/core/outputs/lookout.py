@@ -28,6 +28,7 @@ from carousel.protocol.worker import Tree
 LOOK_OUTPUTS = 2_000  # ask for no more in one look
 ORDER_OUTPUTS, ORDER_FILES = 500, 2_000  # the most in one order
 ROUND_S = 30  # a slower look at one place tells what it has seen, while that is still so
+STRICT_ORDERS = 3  # once so many have failed, each at the next node, one file may be to blame
 
 
 class _Look(NamedTuple):
@@ -139,8 +140,9 @@ class Lookout:
         files = list(islice(self._file_by_file(sought), ORDER_FILES))
         mark = self._outlet.mark * (there == self._present)
         how = there.until == "on_tape", self._outlet.routes(there), catalog.site.mounts
+        past_errors = self.runner.failures >= STRICT_ORDERS and not self._round[0].anywhere
         self.runner.send(
-            lambda token: FindOutputs(token, there.url, mark, files, *how),
+            lambda token: FindOutputs(token, there.url, mark, files, *how, past_errors),
             partial(self._answered, commits, [it.key.task for it in files]),
         )
 

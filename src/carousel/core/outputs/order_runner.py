@@ -45,8 +45,8 @@ class OrderRunner:
         self.outage = ""  # of the last order, with its node's name
         self._under_way: _UnderWay | None = None
         self._turn = turn
-        self._failures, self._resting = 0, False
-        self._limit_s = context.durations.manifest_order_s
+        self.failures, self._resting = 0, False  # of orders, in a row
+        self.limit_s = context.durations.manifest_order_s  # of the next order
 
     @property
     def free(self) -> bool:
@@ -68,7 +68,7 @@ class OrderRunner:
         self._under_way, self._listeners[it.order.token] = it, partial(self._answered, it)
         if it.node.peer is not None:
             context.send(it.node.peer, it.order)
-        context.timers.set(context.now + self._limit_s, self._overdue)
+        context.timers.set(context.now + self.limit_s, self._overdue)
 
     def gone(self, node: LiveNode) -> None:
         if self._under_way and self._under_way.node is node:
@@ -89,7 +89,7 @@ class OrderRunner:
             order = replace(order, mark=answer.mark, seen_by=node.facts.name)
             outage = "no second storage node is in reach to confirm the folder" * bool(seconds)
         if not outage:
-            self.outage, self._failures = "", 0
+            self.outage, self.failures = "", 0
             self._end()
             then(answer)
         elif seconds := [it for it in seconds if it.peer is not None and it.presence.answers]:
@@ -108,8 +108,8 @@ class OrderRunner:
 
     def _overdue(self) -> None:
         """Its answer no longer counts, so a slow destination must get more time."""
-        self._fail(f"no answer in {duration(self._limit_s)}")
-        self._limit_s = min(2 * self._limit_s, self._context.durations.longest_manifest_order_s)
+        self._fail(f"no answer in {duration(self.limit_s)}")
+        self.limit_s = min(2 * self.limit_s, self._context.durations.longest_manifest_order_s)
 
     def _fail(self, cause: str, replaced: str = "") -> None:
         if self._under_way:
@@ -120,8 +120,8 @@ class OrderRunner:
 
     def _rest(self, replaced: str) -> None:
         self._failed(replaced)
-        pause_s = self._context.durations.delivery_outage.after(self._failures)
-        self._resting, self._failures = True, self._failures + 1
+        pause_s = self._context.durations.delivery_outage.after(self.failures)
+        self._resting, self.failures = True, self.failures + 1
         self._context.timers.set(self._context.now + pause_s, self._rested)
 
     def _rested(self) -> None:

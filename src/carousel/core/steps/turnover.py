@@ -207,7 +207,7 @@ class Turnover:
         self._sought.reach(self.root.versions.count)[keys] = False
         # After a redo, a key may stand for another output than the one that was looked for.
         known = member.state[rows] == TaskState.COMMITTED
-        known &= ~sighting.put_off & (not sighting.trouble)  # an outage may have taken seen files
+        known &= sighting.seen | (~sighting.put_off & (not sighting.trouble))
         self._due.append(keys[~known])
         for seen in (True, False):
             if len(its := keys[known & (sighting.seen == seen)]):

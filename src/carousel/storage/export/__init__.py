@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import threading
 import time
@@ -47,7 +48,6 @@ PARCELS_AT_ONCE = 4  # of one order
 LOOKS_AT_ONCE = 16  # likewise, where no bytes move
 MOUNT_PATIENCE_S = 5
 TIDY_EVERY_S = 10
-STALL_S = 120  # a removal that is held up for so long lapses, since the look before it is old
 
 
 class _Work:
@@ -115,13 +115,10 @@ class Exporter:
         It stops once `wanted` is false, since a later leader gives the work anew.
         """
         known = () if isinstance(order, m.WriteManifest | m.ReadManifests) else order.mounts
-        stepped_at = time.monotonic()
+        end_at = time.monotonic() + order.within_s if isinstance(order, m.RemoveFiles) else math.inf
 
         def goes_on() -> bool:
-            nonlocal stepped_at
-            holds, now = wanted() and not self._stopping.is_set(), time.monotonic()
-            stalled, stepped_at = now > stepped_at + STALL_S, now
-            return holds and not (stalled and isinstance(order, m.RemoveFiles))
+            return wanted() and not self._stopping.is_set() and time.monotonic() < end_at
 
         drops = isinstance(order, m.DeliverOutputs) and order.drops
         opening = partial(self._open, known_mounts=known, to_look=isinstance(order, m.FindOutputs))
@@ -134,7 +131,7 @@ class Exporter:
                 await self._deliver_all(work, order.parcels[::-1], delivery)
                 delivery.mounts = work.other_mounts()
             elif isinstance(order, m.FindOutputs):
-                answer = m.OrderDone(order.token, found=await _find(work, order.parcels))
+                answer = m.OrderDone(order.token, found=await _find(work, order))
             elif isinstance(order, m.RemoveFiles):
                 for route in {it.route for entry in order.entries for it in entry.listed}:
                     await work.at(route, partial(Job.remove, tombstones=order.entries, route=route))
@@ -412,13 +409,14 @@ class Exporter:
             raise Corrupt(f"the output of attempt {output.attempt}: {error.strerror}") from None
 
 
-async def _find(work: _Work, parcels: list[m.Parcel]) -> list[bool]:
+async def _find(work: _Work, order: m.FindOutputs) -> list[bool]:
     """Tell which outputs are whole at their places, for as many of the first as there is time."""
+    parcels, shows = order.parcels, partial(Job.shows, past_errors=order.past_errors)
 
     async def is_whole(parcel: m.Parcel, template: str) -> bool:
         for route, share in paths.shares([it.name for it in parcel.files], work.routes).items():
             its = replace(parcel, files=[parcel.files[file] for file in share])
-            if not await work.at(route, partial(Job.shows, parcel=its, template=template)):
+            if not await work.at(route, partial(shows, parcel=its, template=template)):
                 return False
         return True
 

@@ -248,8 +248,7 @@ class Folder:
         return True
 
     def shows(self, path: str, size: int) -> bool:
-        """An error may be this path's alone. A check of the mark tells, after any miss."""
-        with contextlib.suppress(OSError):
+        with _absence():
             found = self._target(path).lstat()
             return stat.S_ISREG(found.st_mode) and found.st_size == size
         return False

@@ -104,12 +104,12 @@ class Job:
             self.prove()
         return None
 
-    def shows(self, parcel: m.Parcel, template: str) -> bool:
+    def shows(self, parcel: m.Parcel, template: str, past_errors: bool) -> bool:
         """Tell whether each of the parcel's files is at its path under this template."""
         place = self._tape or self.place
         for path, file in zip(paths.paths_of(parcel, template), parcel.files, strict=True):
             self.check_wanted()
-            with contextlib.suppress(Conflict, PathClosed):  # which holds up no other output
+            with contextlib.suppress(Conflict, *[OSError, PathClosed] * past_errors):
                 if place.shows(path, file.size):
                     continue
             return False
