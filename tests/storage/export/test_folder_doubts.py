@@ -200,3 +200,18 @@ async def test_one_folder_that_fails_keeps_no_other_from_being_seen(
     monkeypatch.setattr(Path, "lstat", lstat)
     assert "it fails" in (await find(rig, out, *its)).outage  # another node may see it
     assert (await find(rig, out, *its, past_errors=True)).found == [False, True]
+
+
+@known("journal/bugs/late-removal-after-collect-has-spared.md")
+async def test_a_request_that_hangs_past_its_order_removes_nothing(rig, tmp_path, monkeypatch):
+    def remove(*given, then=folder.Folder.remove):
+        clock[0] += 11
+        then(*given)
+
+    its = await parcel(rig, 1, {"a": SMALL}, "{output_id}/{file}")
+    need(arrived(await deliver(rig, out := tmp_path / "out", its)))
+    entries, clock = [parcels.entry("collected", its, its.templates)], [0.0]
+    monkeypatch.setattr(export, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    monkeypatch.setattr(folder.Folder, "remove", remove)
+    await rig.ask(lambda token: m.RemoveFiles(token, str(out), "", entries, within_s=10))
+    assert tree(out)
