@@ -18,6 +18,7 @@ and is made again before any file or other manifest. On real processes, 20 outpu
 **Where only 0.4.0 has delivered** there was no reserve, since only a delivery makes one. A model tester showed that on real processes.
 Each leader now orders a delivery of nothing to each marked folder that has superseded outputs left (`tests/core/outputs/test_reserves.py`). A folder that filled after the upgrade then gave up all 6 such outputs, and before none.
 That costs one order for each such folder at each change of leader. It is tried once and raises no alarm, since the folder may be long out of use.
+A model tester showed that at first this took a share's last 200 kB for one folder, so that another's `collect` found no room. Such a reserve is now made only where a write of 1 MiB succeeds (`tests/storage/export/test_folder_reserve.py`).
 
 It stays open for a folder that is full by the upgrade, or has no mark. It also does for an object store, where no mark tells whether the place is still in use.
 An empty file whose name is the tombstone would need no block. That was not built: it changes the manifests' format, and what a restore reads.

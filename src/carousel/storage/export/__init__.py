@@ -127,7 +127,7 @@ class Exporter:
         answer = delivery if isinstance(order, m.DeliverOutputs) else m.OrderDone(order.token)
         try:
             if isinstance(order, m.DeliverOutputs):
-                await work.at("", Job.begin_deliveries)
+                await work.at("", partial(Job.begin_deliveries, of_nothing=not order.parcels))
                 await self._deliver_all(work, order.parcels[::-1], delivery)
                 delivery.mounts = work.other_mounts()
             elif isinstance(order, m.FindOutputs):

@@ -24,6 +24,7 @@ from carousel.storage.export import mounts
 from carousel.storage.export.place import RESERVE, RESERVE_BYTES, Bare, Draft, Replaced, Write
 
 SPARES = [f"{RESERVE}-{number}" for number in range(5)]  # empty files, for their inodes
+AMPLE_BYTES = 4 * RESERVE_BYTES
 FULL = (errno.ENOSPC, errno.EDQUOT)
 OPEN = "/proc/self/fd"
 STRETCH_BYTES = 4 * streams.CHUNK_BYTES
@@ -126,7 +127,7 @@ class Folder:
         """
         reserve = self._target(MANIFESTS) / RESERVE
         try:
-            if not (os.path.lexists(reserve) and reserve.lstat().st_size >= RESERVE_BYTES):
+            if not _is_whole(reserve):
                 self.give_up_reserve()
                 for name in SPARES:
                     streams.write_new(str(reserve.with_name(name)), b"")
@@ -134,6 +135,21 @@ class Folder:
         except OSError as error:
             if error.errno in FULL:
                 raise
+
+    def offer_reserve(self) -> None:
+        """Make it only if that leaves room, which other folders of the share may need for their
+        tombstones. Only a write shows a quota.
+        """
+        if _is_whole(reserve := self._target(MANIFESTS) / RESERVE):
+            return
+        self.give_up_reserve()
+        try:
+            streams.write_new(str(reserve), os.urandom(AMPLE_BYTES))
+        except OSError:
+            return
+        finally:
+            reserve.unlink(missing_ok=True)
+        self.keep_reserve()
 
     def give_up_reserve(self) -> None:
         for name in (RESERVE, *SPARES):
@@ -286,6 +302,10 @@ class Folder:
 
     def _part(self, draft: Draft) -> Path:
         return (self.root / draft.path).with_name(f".carousel-{draft.attempt}-{draft.node}.part")
+
+
+def _is_whole(reserve: Path) -> bool:
+    return os.path.lexists(reserve) and reserve.lstat().st_size >= RESERVE_BYTES
 
 
 @contextlib.contextmanager

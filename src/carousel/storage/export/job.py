@@ -38,9 +38,11 @@ class Job:
     def check(self) -> None:
         self.place.check(self.target.mark)
 
-    def begin_deliveries(self) -> None:
+    def begin_deliveries(self, of_nothing: bool) -> None:
         self.check()
-        if isinstance(self.place, Folder | Bucket):
+        if of_nothing and isinstance(self.place, Folder):
+            self.place.offer_reserve()
+        elif isinstance(self.place, Folder | Bucket):
             self.place.keep_reserve()
 
     def check_wanted(self) -> None:
