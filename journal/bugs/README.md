@@ -699,6 +699,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [files-go-into-bare-mount-point](files-go-into-bare-mount-point.md) | Whole files went into a bare mount point |
 | [find-fails-after-closed-descriptors](find-fails-after-closed-descriptors.md) | `find \| head` failed once a stage had closed its inherited descriptors |
 | [finished-in-place-reader-blocks-moves](finished-in-place-reader-blocks-moves.md) | An input was not moved for a pool though its reader in place had committed |
+| [flaky-store-stops-all-drops](flaky-store-stops-all-drops.md) | A store that failed now and then stopped all drops |
 | [flipped-epoch-keeps-node-out](flipped-epoch-keeps-node-out.md) | One flipped bit of its `epoch` file kept a node out, and nothing said why |
 | [flocked-output-commits-empty](flocked-output-commits-empty.md) | A stage is excused for an output that `flock` holds and that it has yet to write |
 | [flood-bars-others-requests](flood-bars-others-requests.md) | Requests waited for days behind a flood that claimed their files |
@@ -748,6 +749,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [killed-ingest-answers-for-another-folder](killed-ingest-answers-for-another-folder.md) | A killed ingest answered for another folder |
 | [late-destination-omits-removed-outputs](late-destination-omits-removed-outputs.md) | Nothing said that a late destination would never get the removed outputs |
 | [late-hsi-replaces-corrected-copy](late-hsi-replaces-corrected-copy.md) | A paused gateway's `hsi` put a file's old content over its corrected copy |
+| [late-removal-after-collect-has-spared](late-removal-after-collect-has-spared.md) | A removal went on after `collect` had said that the outputs stay |
 | [late-write-replaces-delivered-file](late-write-replaces-delivered-file.md) | XRootD's move and rclone could replace a delivered file |
 | [later-sweep-waits-for-stopped-stranger](later-sweep-waits-for-stopped-stranger.md) | A later sweep waited for a stranger that a paused sharer had stopped |
 | [lease-commits-lost-write](lease-commits-lost-write.md) | A lease committed an output of which its disk had lost a part |
@@ -786,6 +788,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [map-drops-subclasses](map-drops-subclasses.md) | Cuts that a mapped function looked for were missing in its task |
 | [map-enum-loses-its-members-attributes](map-enum-loses-its-members-attributes.md) | An enumeration reached a map's task without its members' attributes |
 | [map-enum-with-own-new-gets-wrong-values](map-enum-with-own-new-gets-wrong-values.md) | An enumeration with its own `__new__` had other numbers in a map's task |
+| [map-fixes-send-bystanders](map-fixes-send-bystanders.md) | Fixes of `map` that guessed what a function uses broke sound maps |
 | [map-gives-up-on-run-of-bad-files](map-gives-up-on-run-of-bad-files.md) | A run of bad files cancelled a map, or cut its partial results short |
 | [map-is-cancelled-by-two-bad-hosts](map-is-cancelled-by-two-bad-hosts.md) | Two idle bad hosts got a sound map cancelled |
 | [map-omits-global-of-listed-query](map-omits-global-of-listed-query.md) | Most ways to hold a query's text still failed in a task |
@@ -838,6 +841,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [one-closed-folder-stops-all-drops](one-closed-folder-stops-all-drops.md) | One closed folder stopped all drops |
 | [one-file-keeps-its-neighbours-pinned](one-file-keeps-its-neighbours-pinned.md) | One file whose release got 403 or 500 kept its whole batch pinned |
 | [one-listing-spells-a-file-thrice](one-listing-spells-a-file-thrice.md) | One listing made three entries of one file |
+| [one-node-denied-refuses-delete-and-collect](one-node-denied-refuses-delete-and-collect.md) | One node without the right to read failed every delete and `collect` |
 | [one-odd-name-hides-xrootd-folder](one-odd-name-hides-xrootd-folder.md) | One name that is not UTF-8 hid its whole folder at XRootD |
 | [open-campaigns-new-files-crash-the-leader](open-campaigns-new-files-crash-the-leader.md) | New files of an open campaign crashed the leader |
 | [other-redo-passes-for-a-repeat](other-redo-passes-for-a-repeat.md) | A different redo under a used name passed for a repeat |
@@ -1007,6 +1011,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [sourced-file-goes-on-after-error](sourced-file-goes-on-after-error.md) | A script goes on after an error in arithmetic under `source` or `eval` |
 | [sourced-function-ends-strictness](sourced-function-ends-strictness.md) | A sourced function's `set +e` held in three further ways |
 | [sourced-function-goes-on-after-error](sourced-function-goes-on-after-error.md) | A sourced function went on after a failure, once a set-up file had said `set +e` |
+| [space-in-name-at-redirector](space-in-name-at-redirector.md) | At an XRootD manager, a file with a space in its name was never delivered |
 | [sqlite-before-head-commits-cut](sqlite-before-head-commits-cut.md) | A stage was excused for an SQLite output that it had changed |
 | [staged-files-take-the-last-inode](staged-files-take-the-last-inode.md) | Staged files took every inode, so no output could be stored and none of them was released |
 | [stale-scratch-copy-passes-for-corrected](stale-scratch-copy-passes-for-corrected.md) | The HPSS script served a copy from before a correction |
