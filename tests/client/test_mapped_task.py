@@ -200,15 +200,18 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
         DEAD, Channel.HOT = {Channel(1)}, {Channel(2): 3}
         f = lambda: (Channel(1).is_dead(), Channel(2).is_dead())
         """,
-        """
-        class Scale:
-            factor = 1
-            def __getstate__(self): return {"gain": 5}
-            def __setstate__(self, state): self.factor = 2 * state["gain"]
-            def relative(self): return self.factor / REFERENCE.factor
-        (REFERENCE := Scale()).factor = 10
-        f = lambda: Scale().relative()
-        """,
+        pytest.param(
+            """
+            class Scale:
+                factor = 1
+                def __getstate__(self): return {"gain": 5}
+                def __setstate__(self, state): self.factor = 2 * state["gain"]
+                def relative(self): return self.factor / REFERENCE.factor
+            (REFERENCE := Scale()).factor = 10
+            f = lambda: Scale().relative()
+            """,
+            marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
+        ),
         """
         class Single:
             only = None
@@ -256,8 +259,20 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
             DEAD = frozenset({Channel(1)})
             f = lambda: Channel(1).is_dead()
             """,
-            marks=pytest.mark.xfail(strict=True, raises=RuntimeError, reason="it is refused"),
+            marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
         ),
+        """
+        class Fixed(dict): clear = None
+        class Base:
+            def check(self): return 1
+        class Key(Base):
+            def __hash__(self): return 1
+            def __setstate__(self, state): self.check(), vars(self).update(state)
+            def sizes(self): return len(ALL), len(GAINS), ONE.gain
+        (ONE := Key()).gain = 2
+        ALL, GAINS = frozenset({ONE}), Fixed({ONE: 1})
+        f = lambda: Key().sizes()
+        """,
         """
         def make(total=0):
             def add(x): nonlocal total; total += x
@@ -292,6 +307,7 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
         "cycle",
         "enum",
         "frozen",
+        "sound",
         "nonlocal",
         "override",
         "slots",

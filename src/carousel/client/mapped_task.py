@@ -11,6 +11,7 @@ import pickle
 import re
 import sys
 from abc import ABCMeta
+from collections import Counter, OrderedDict, defaultdict
 from enum import Enum
 from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
@@ -24,6 +25,7 @@ from cloudpickle.cloudpickle import _make_function, _make_skeleton_class, _make_
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
 MOST_QUERIED_BYTES = 20_000_000  # all that a campaign may send
+_DICTS = dict, Counter, OrderedDict, defaultdict
 _CACHED = type(functools.lru_cache(int))
 _MARKERS = {
     id(it): name for name, it in vars(dataclasses).items() if name in ("MISSING", "KW_ONLY")
@@ -113,7 +115,8 @@ def _restore_body(kind: type, body: dict[str, Any]) -> None:
     for name, it in vars(kind).items():
         others = [vars(base)[name] for base in kind.__mro__[1:] if name in vars(base)]
         is_repeated = any(other is it for other in others)
-        if name in body or (is_repeated and (others[0] is not it or type(it) in (str, int, float))):
+        is_plain = type(kind) is type and type(it) in (str, int, float)
+        if name in body or (is_repeated and (others[0] is not it or is_plain)):
             body[name] = body.pop(name, it)
 
 
@@ -159,8 +162,8 @@ class Reader(pickle.Unpickler):
     cloudpickle would give them the task's copies of their methods, with the task's globals. It also
     makes spare classes, which a hook such as `__init_subclass__` would see.
 
-    An object in the globals of its own class's methods is built before the class has them. So its
-    `__setstate__` is called late, and what has it as a key is hashed again.
+    An object in the globals of its own class's methods is built before the class has them. So what
+    has it as a key is hashed again.
     """
 
     def __init__(self, file: io.BufferedIOBase) -> None:
@@ -189,37 +192,27 @@ class Reader(pickle.Unpickler):
 
         def fill(kind: Any, state: Any) -> None:
             if kind in new.values():
-                lacked_state = not hasattr(kind, "__setstate__")
                 found(kind, state)
-                if state[0].get("__hash__") or "__setstate__" in state[0]:
-                    self._finish_objects(kind, lacked_state)
+                if state[0].get("__hash__"):
+                    built = set(map(type, self.memo.copy().values()))
+                    self._hashed_early |= any(kind in it.__mro__ for it in built)
                 for member, attributes in state[1].items():
                     vars(kind[member]).update(attributes)
 
         ours = {"_make_skeleton_class": make, "_make_skeleton_enum": make, "_class_setstate": fill}
         return ours.get(name, found) if module.startswith("cloudpickle.") else found
 
-    def _finish_objects(self, kind: Any, lacked_state: bool) -> None:
-        early = {id(it): it for it in self.memo.copy().values() if kind in type(it).__mro__}
-        self._hashed_early |= bool(early)
-        for it in early.values() if lacked_state else ():
-            method = getattr(type(it), "__setstate__", None)
-            if method and method is vars(kind).get("__setstate__") and getattr(it, "__dict__", 0):
-                state = vars(it).copy()
-                vars(it).clear()
-                method(it, state)
-
 
 def _hash_again(part: Any) -> None:
-    """Mend a set or a dict that cannot find its own keys."""
-    base: Any = next((it for it in (dict, set, frozenset) if it in type(part).__mro__), None)
-    if not base or all(base.__contains__(part, key) for key in base.__iter__(part)):
-        return
-    if base is frozenset:
-        raise RuntimeError("a frozenset that its members' methods read cannot be sent: use a set")
-    items = list(dict.items(part) if base is dict else set.__iter__(part))
-    part.clear()
-    part.update(dict(items) if base is dict else items)
+    """Mend a plain set or dict. A dict may find the very key by chance, yet miss an equal one."""
+    if type(part) is set and not all(key in part for key in part):
+        keys = list(part)
+        part.clear()
+        part.update(keys)
+    elif type(part) in _DICTS and any(type(key) is not str for key in dict.keys(part)):
+        mended = dict(list(dict.items(part)))
+        part.clear()
+        part.update(mended)
 
 
 def pack(function: Any) -> bytes:
