@@ -12,3 +12,4 @@ Found by a model tester, on real processes. A `hold` or a `cancel` did the same.
 So until any of its uncancelled requests was overdue, a cartridge may have a further sixteenth. The 4 files are read again, and the resumed campaign begins after 2 s. `test_and_that_cartridges_other_files_are_still_read` shows it.
 
 **Cost.** If such a cartridge is stuck after all, the others have a sixteenth, not an eighth. After a second `suspend`, its reads go back to the leader until the site serves some.
+So they do after the first, if a file is larger than that sixteenth. Before this fix such a file could have the last eighth, but so could a stuck one. That case of the test is expected to fail.

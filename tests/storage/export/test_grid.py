@@ -424,3 +424,17 @@ async def test_a_name_with_a_space_arrives_though_a_manager_remembers_its_absenc
     answer = await deliver(rig, serve(grid, rig), await parcel(rig, 1, {"a b": SMALL}, OWN))
     need(tree(grid.out) == {"1-id/a b": SMALL})
     assert arrived(answer) == [1]
+
+
+@pytest.mark.parametrize("grid", ["roots"], indirect=True)
+async def test_a_server_that_shows_such_a_name_is_asked_for_no_refresh(rig, grid, monkeypatch):
+    """A manager may take 5 s for each."""
+
+    def call(self, verb, *paths, ask=Xrootd._call, **more):
+        verbs.add(verb)
+        return ask(self, verb, *paths, **more)
+
+    verbs = set()
+    monkeypatch.setattr(Xrootd, "_call", call)
+    answer = await deliver(rig, serve(grid, rig), await parcel(rig, 1, {"a b": SMALL}, OWN))
+    assert arrived(answer) == [1] and "refresh" not in verbs

@@ -529,17 +529,26 @@ async def test_so_does_one_whose_reads_were_taken_back_before_they_were_overdue(
         await rig.check_bytes(rig.recall(9, "T1"))
 
 
-async def test_and_that_cartridges_other_files_are_still_read(tmp_path, monkeypatch):
+@pytest.mark.parametrize(
+    "files",
+    [
+        16,
+        pytest.param(
+            8, marks=known("journal/bugs/suspend-lets-one-stuck-cartridge-stop-all-reads.md")
+        ),
+    ],
+)
+async def test_and_that_cartridges_other_files_are_still_read(tmp_path, monkeypatch, files):
     Front(monkeypatch, lambda request: 409 * request.path.endswith("/cancel"))
     monkeypatch.setattr(turns, "FIRST_PATIENCE_POLLS", math.inf)
-    keys = {"sizes": [SMALL] * 16, "staged_bytes": 16 * SMALL // SCALE}
+    keys = {"sizes": [SMALL] * files, "staged_bytes": files * SMALL // SCALE}
     async with connected(tmp_path, "dcache", **keys) as rig, rig.tape():
         *stuck, sound = rig.reads("T0")
         never_serve(rig.remote, [read.path for read in stuck])
         rig.send(Recall(1, "T0", stuck, True, 0))
-        await until(lambda: recorded(rig) == ["held"] * 14)
+        await until(lambda: recorded(rig) == ["held"] * (files * 7 // 8))
         rig.send(TakeBack([read.copy for read in stuck]))
-        await until(lambda: len(failed_copies(rig)) == 15)
+        await until(lambda: len(failed_copies(rig)) == len(stuck))
         rig.send(Recall(2, "T0", [sound], True, 0))
         await until(lambda: any(2 in it.ended for it in rig.leader.of(TapeReport)))
         assert sound.copy not in failed_copies(rig)

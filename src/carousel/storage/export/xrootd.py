@@ -136,10 +136,11 @@ class Xrootd:
         self._unless_there("mkdir", path)
 
     def move(self, old: str, new: str, overwrite: bool = False) -> bool:
-        """A manager does not hear of a new name with a space, and would go on denying it."""
+        """A manager may not hear of a new name with a space, and then goes on denying it."""
         if (moved := self._unless_there("mv", old, new)) and " " in self._root + new:
             with contextlib.suppress(_Failed):  # the look that follows says whether it is there
-                self._call("refresh", new)
+                if self.is_folder(new) is None:
+                    self._call("refresh", new)
         return moved
 
     def remove(self, path: str) -> None:
