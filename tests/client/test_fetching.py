@@ -87,27 +87,22 @@ def test_outputs_deleted_before_do_not_stop_a_fetch_from_deleting_others(carouse
     assert set(carousel.client.manifest("again")["output"].to_pylist()) == {"deleted"}
 
 
-@pytest.mark.parametrize("gone", [False, True])
-def test_a_delivered_output_that_no_node_shows_stops_the_delete_unless_it_is_gone(
-    carousel, tmp_path, monkeypatch, gone
-):
-    """If its nodes are only away, they are back by the end of the fetch."""
+def test_a_delivered_output_whose_nodes_are_away_stops_the_delete(carousel, tmp_path, monkeypatch):
+    """The nodes are back by the end of the fetch."""
 
-    def without_one(manifest):
+    def while_away(manifest):
         for row in rows_of(manifest):
-            lacking = {"output": "delivered", "nodes": [], "gone": gone or row["gone"]}
-            yield row | lacking if row["task"] == "0" else row
+            yield row | {"output": "delivered", "nodes": []} if row["task"] == "0" else row
 
-    name, command = f"away{gone:d}", ["sh", "-c", 'echo 1 > "$0/out"', "{output}"]
-    keys = {"url": str(tmp_path / "out")}
-    carousel("submit", carousel.campaign(name, command, RAW, destination=keys), "--wait")
+    command, keys = ["sh", "-c", 'echo 1 > "$0/out"', "{output}"], {"url": str(tmp_path / "out")}
+    carousel("submit", carousel.campaign("away", command, RAW, destination=keys), "--wait")
     rows_of = fetching.rows_of
-    monkeypatch.setattr(fetching, "rows_of", without_one)
+    monkeypatch.setattr(fetching, "rows_of", while_away)
     cluster = {"CAROUSEL_CLUSTER": str(carousel.folder / "cluster")}
-    words = ["outputs", name, "--fetch", str(tmp_path / "got"), "--delete", "--yes"]
+    words = ["outputs", "away", "--fetch", str(tmp_path / "got"), "--delete", "--yes"]
     ran = CliRunner().invoke(main.build(), words, env=cluster, catch_exceptions=False)
-    assert ("deleted" in carousel.client.manifest(name)["output"].to_pylist()) == gone
-    assert ran.exit_code == 1 and ("task 0: no node in reach" in ran.output) != gone
+    assert "deleted" not in carousel.client.manifest("away")["output"].to_pylist()
+    assert ran.exit_code == 1 and "task 0: no node in reach" in ran.output
 
 
 async def test_a_node_that_has_not_answered_is_asked_last(site, monkeypatch):

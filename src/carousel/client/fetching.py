@@ -239,8 +239,7 @@ class Fetch:
             elif not self._overwrite:
                 raise _in_the_way(path)
         if there < len(paths):
-            only_there = row["output"] == "delivered" and row["gone"]
-            if row["output"] in ("dropped", "deleted") or only_there:
+            if row["output"] in ("dropped", "deleted"):
                 self._result.failed += 1
                 self._result.dropped += row["delivered"]
                 self._result.deleted += not row["delivered"]

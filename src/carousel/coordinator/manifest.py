@@ -247,7 +247,6 @@ def _with_outputs(rows: pl.DataFrame, commits: pl.DataFrame) -> pl.DataFrame:
         "peak_memory_bytes": pl.col("peak_kib") * 1_024,
         "counters": pl.col("counters"),
         "tree": pl.col("tree"),
-        "gone": pl.col("gone"),
     }
     kept = [
         name for name in ("task", "task_id", "state", "inputs", "reads") if name in rows.columns
