@@ -701,3 +701,38 @@ def test_nothing_advises_a_running_intermediate_campaign_to_do_without_a_destina
     (alarm,) = site.engine.outputs.deliveries.alarms()
     assert ("--no-destination" in alarm.commands[-1]) != running
     assert ("from now on go" in site.amend("calib", remove=True).message) == running
+
+
+@known("journal/bugs/closed-successor-stalls-collect.md")
+def test_one_successor_that_cannot_be_read_holds_up_no_other_removal():
+    def carry_out(order):
+        strict = isinstance(order, m.FindOutputs) and not order.past_errors
+        if strict and "t3" in [it.task for it in order.parcels]:
+            return m.OrderDone(order.token, "Permission denied")
+        return Moving.carry_out(site, order)
+
+    site = Moving(path=OWN)
+    site.redo("reco", range(4))
+    site.settle()
+    site.carry_out = carry_out
+    site.collect()
+    site.wait(1_000)
+    assert len(site.places[URL].files) <= 5
+
+
+@known("journal/bugs/slow-removal-never-ends.md")
+def test_a_collect_ends_at_a_store_that_takes_long_over_each_file():
+    def carry_out(order):
+        removes = isinstance(order, m.RemoveFiles)
+        if removes and 10 * sum(it.weight for it in order.entries) > order.within_s:
+            return m.OrderDone(0)
+        return Moving.carry_out(site, order)
+
+    site = Slow(path=OWN)
+    site.settle()
+    site.redo("calib", [0])
+    site.settle()
+    site.carry_out = carry_out
+    site.collect("calib")
+    site.wait(10_000)
+    assert not site.status("calib").uncollected
