@@ -1,24 +1,24 @@
-# A task built a notebook's objects before their class had its methods
+# A task builds a notebook's objects before their class has its methods
 
-Found by a model tester, on real processes. In 0.4.0 some tasks were wrong, and since each task makes its classes anew, all were. **Fixed** for plain sets and dicts, and **open** for the rest.
+**Open.** Found by a model tester, on real processes. In 0.4.0 some tasks were wrong, and since each task makes its classes anew, all are.
 
 **How it showed.** A frozen dataclass had `return self in DEAD`. By hand 491 hits were live, and mapped all 1,000. An object's `__setstate__` was skipped, so a ratio was ten times too large.
+A `NamedTuple`, or a frozen dataclass with slots, fails with a message. It helps to read such globals in a plain function, and not in a method.
 
 **Cause.** A method's globals are part of its class's state. Objects among them are built, and hashed by address, while the class is an empty shell.
 
-**Fix.** `mapped_task.Reader` notices an object that is older than its class's `__hash__`. At the end it hashes again each plain set and dict.
+**Tried, and undone.** Each but the last mended the first tester's case. Two other model testers then broke sound maps with each.
 
-**Wrong guess.** That a dict which finds all its own keys is sound. It compares identity before the hash, so it can find one by chance, and a test failed now and then.
+| attempt | what broke |
+| --- | --- |
+| Load everything again, with the classes whole | Enumerations kept the first load's values, in silence. A `__new__` with arguments, a delegating `__getattr__` and cells with sets of neighbours failed every task |
+| Call the skipped `__setstate__` once the class is filled | It met base classes, helpers and lists that were still empty: 9 for 5, in silence |
+| Hash sets and dicts again, and refuse a `frozenset` that misses its members | Maps that only go through it, or never use it, failed |
+| Hash only plain sets and dicts again | They no longer agreed with a `frozenset` of the same objects: `ALL - DEAD` had 100 for 50. A `__hash__` that needs `__setstate__` failed |
+| Give a `NamedTuple`'s shell its `__new__` | `NamedTuple` refuses that |
 
-**Not chosen.** To put such globals off until their class is whole would break a singleton, whose `__new__` reads the very object that is being built.
+Looking for early objects as each class is filled also took 4 to 7 s a task, not 1, with 15 classes beside 500,000 entries. And a dict that finds all its own keys may still be broken: it compares identity before the hash.
 
-**Tried, and undone.** Loading everything a second time, with the classes whole, passed the first tester's scripts. A second model tester broke sound maps with it in minutes:
-enumerations kept the first load's values, in silence, and a `__new__` with arguments, a delegating `__getattr__` and cells with sets of neighbours failed every task.
+**Not built.** To put such globals off until their class is whole would break a singleton, whose `__new__` reads the very object that is being built.
 
-A third model tester broke two further parts, which were undone too. Calling the skipped `__setstate__` late failed every task if that used a base class or a helper which was still a shell.
-Refusing a `frozenset` that cannot find its members stopped maps that only go through it, or never use it.
-
-**Left.** With no error, such an object's `__setstate__` is skipped, and a `frozenset` or a dict of the notebook's own class misses it. A `NamedTuple`, or a class whose state is no dict, as a frozen dataclass with slots, fails if its methods read a global object of it.
-Giving the shell its `__new__` was tried: `NamedTuple` refuses that, and two older tests failed. Python 3.14 keeps a tuple's hash, so a key that is a tuple of such objects may still be missed there. That was not run.
-
-**Test.** `test_what_refers_to_each_other_is_put_together_as_it_was`, with expected failures for what is left.
+**Test.** `test_what_refers_to_each_other_is_put_together_as_it_was` has expected failures, and sound cases that a fix must spare.

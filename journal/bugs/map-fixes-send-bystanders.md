@@ -7,8 +7,8 @@ A model tester found 13 regressions in three rounds, on real processes, minutes 
 | [Sending subclasses, and globals that are looked up](map-drops-subclasses.md) | Undone |
 | [Searching more texts, and classes' bodies](map-omits-global-of-listed-query.md) | Undone |
 | [Importing submodules for inner code](map-drops-override-and-submodule.md) | Undone |
-| [Loading twice](map-builds-objects-of-half-made-class.md) | Undone. Plain sets and dicts are mended where they are |
-| [Sending attributes that repeat a base's](map-sorts-class-attributes.md). `gain = lib.Base.UNSET` became another object, and `lock = lib.Base.lock` was refused | One is sent only if it is a number or a text in a class with no metaclass, or if the class would inherit something else |
+| [Loading twice](map-builds-objects-of-half-made-class.md) | Undone, and so were the fixes that followed it |
+| [Sending attributes that repeat a base's](map-sorts-class-attributes.md). `gain = lib.Base.UNSET` became another object, and `lock = lib.Base.lock` was refused | One is sent only if it is a number or a text in a class with no metaclass, or if the class would inherit something else, other than its `__dict__` |
 | [Leaving out a query's global of over 10 MB](map-sends-global-of-any-text.md), which had worked | The limit is all that can be sent |
 | [Sending `KW_ONLY` by name](map-breaks-dataclass-defaults.md). Python 3.9 then gave an `AttributeError`, and not the message about versions | It is optional. The suite has no Python 3.9, so only the tester's script shows this |
 

@@ -9,4 +9,10 @@
 **Tried.** Believe that host only while it is among those that are fit for appeals. The tester's script then holds, also with `--control`, and the tests of blame, retries and waiting pass.
 It was left out, since neither the trials nor the scheduling benchmarks had been run on it. Bad tasks would be held later, once a busy good host has tried them.
 
+**Tried again,** together with the cures for [a pilot near its deadline](pilot-near-deadline-keeps-task-from-idle-pool.md) and [a busy neighbour](busy-neighbour-lets-bad-hosts-cancel-a-map.md).
+`helix`, `urgent`, `stalled`, `slow`, `hold`, `aside` and the ten hard workloads gave the manual's figures on seed 9601, and with this cure alone so did the first nine workloads.
+Of the suite's 323 tests of trials, 215 were run and passed. One test had failed in an earlier run at a load of over 100, which was cut off before it said which.
+With [a fourth cure](two-bad-hosts-pass-task-by-idle-good-one.md), 544 tests of tasks, pools, bad hosts and planted bugs gave their expected results.
+It was left out again, since the other trials had not been run, and no tester had tried it.
+
 **Test.** `tests/core/tasks/test_blame_last_success.py` has an expected failure.

@@ -21,6 +21,7 @@ Seven sound scripts commit, among them a JVM inside ROOT, a macro's own handler 
 **Cost.** A macro that crashes at the prompt after it has written everything now fails, as any other crash does, until `may_fail` has `"root.exe:SEGV"`. Each fault of any program costs one `readlink` more.
 
 **Why no fix is possible for the rest.** The test's program jumps out of its handler and exits with 0. It is faulty if the fault was a bug, and sound if it was a probe, with the same text.
+A second model tester put a crash reporter in front of ROOT's handler, and that commits too if it calls that handler or raises the signal again: the fault itself enters another's code. No fix was tried for it.
 An error that is no signal, such as a C++ exception at ROOT's prompt, is likewise one that the program has received and let pass.
 
 **Test.** `tests/worker/test_root_prompt.py`, which has that sound twin too. `test_a_program_that_catches_its_own_crash_fails_the_attempt` is expected to fail.

@@ -11,7 +11,6 @@ import pickle
 import re
 import sys
 from abc import ABCMeta
-from collections import Counter, OrderedDict, defaultdict
 from enum import Enum
 from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
@@ -25,7 +24,6 @@ from cloudpickle.cloudpickle import _make_function, _make_skeleton_class, _make_
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
 MOST_QUERIED_BYTES = 20_000_000  # all that a campaign may send
-_DICTS = dict, Counter, OrderedDict, defaultdict
 _CACHED = type(functools.lru_cache(int))
 _MARKERS = {
     id(it): name for name, it in vars(dataclasses).items() if name in ("MISSING", "KW_ONLY")
@@ -114,7 +112,7 @@ def _restore_body(kind: type, body: dict[str, Any]) -> None:
     """
     for name, it in vars(kind).items():
         others = [vars(base)[name] for base in kind.__mro__[1:] if name in vars(base)]
-        is_repeated = any(other is it for other in others)
+        is_repeated = name not in ("__dict__", "__weakref__") and any(x is it for x in others)
         is_plain = type(kind) is type and type(it) in (str, int, float)
         if name in body or (is_repeated and (others[0] is not it or is_plain)):
             body[name] = body.pop(name, it)
@@ -161,22 +159,15 @@ class Reader(pickle.Unpickler):
 
     cloudpickle would give them the task's copies of their methods, with the task's globals. It also
     makes spare classes, which a hook such as `__init_subclass__` would see.
-
-    An object in the globals of its own class's methods is built before the class has them. So what
-    has it as a key is hashed again.
     """
 
     def __init__(self, file: io.BufferedIOBase) -> None:
         super().__init__(file)
         self._new: dict[str, type] = {}
-        self._hashed_early = False
 
     def load(self) -> Any:
         try:
-            loaded = super().load()
-            for part in self.memo.copy().values() if self._hashed_early else ():
-                _hash_again(part)
-            return loaded
+            return super().load()
         except BaseException:
             for key in self._new:  # they may be half made
                 del KNOWN_CLASSES[key]
@@ -193,26 +184,11 @@ class Reader(pickle.Unpickler):
         def fill(kind: Any, state: Any) -> None:
             if kind in new.values():
                 found(kind, state)
-                if state[0].get("__hash__"):
-                    built = set(map(type, self.memo.copy().values()))
-                    self._hashed_early |= any(kind in it.__mro__ for it in built)
                 for member, attributes in state[1].items():
                     vars(kind[member]).update(attributes)
 
         ours = {"_make_skeleton_class": make, "_make_skeleton_enum": make, "_class_setstate": fill}
         return ours.get(name, found) if module.startswith("cloudpickle.") else found
-
-
-def _hash_again(part: Any) -> None:
-    """Mend a plain set or dict. A dict may find the very key by chance, yet miss an equal one."""
-    if type(part) is set and not all(key in part for key in part):
-        keys = list(part)
-        part.clear()
-        part.update(keys)
-    elif type(part) in _DICTS and any(type(key) is not str for key in dict.keys(part)):
-        mended = dict(list(dict.items(part)))
-        part.clear()
-        part.update(mended)
 
 
 def pack(function: Any) -> bytes:

@@ -244,3 +244,45 @@ def test_a_host_that_urgent_work_keeps_busy_still_gets_its_one_probe(seconds):
     site.until(lambda: site.status("map").why.limit == "breaker")
     site.until(lambda: not site.status("map").why.probing, within_s=300)
     assert site.status("map").committed and site.status("urgent").ready
+
+
+@known("journal/bugs/busy-neighbour-lets-bad-hosts-cancel-a-map.md")
+def test_so_does_one_that_another_owners_work_keeps_busy():
+    site = Site(tidy(40), shares=(200, 200, 200), pools={"grid": (1, 4), "spare": (2, 2)})
+    for worker in site.nodes.workers[1:]:
+        fail_at_once(worker, campaign=2)
+    site.submit_as("ann", "long", each([20] * 3), 10**6, pools=["grid"])
+    site.until(lambda: site.status("long").running == 3)
+    site.submit_as("bob", "short", each(list(range(20, 40)) * 100), 5, pools=["grid"])
+    site.wait(400)
+    site.submit_as("ann", "map", each(range(20)), 1)
+    site.until(lambda: site.status("map").why.limit == "breaker")
+    site.until(lambda: not site.status("map").why.probing, within_s=300)
+    assert site.status("map").committed and site.status("short").ready
+
+
+@known("journal/bugs/pilot-near-deadline-keeps-task-from-idle-pool.md")
+def test_a_worker_that_cannot_take_a_task_does_not_keep_it_from_an_idle_pool():
+    site = Site(tidy(20), pools={"grid": (2, 1), "spare": (1, 1)})
+    site.submit("long", each([0]), seconds=10**6, pools=["grid"])
+    site.until(lambda: site.runs)
+    (idle,) = site.engine.scheduler.blame.workforce.pools["grid"].idle
+    idle.deadline = site.now + 2_000
+    site.submit("short", each([1]), seconds=1, estimate_s=3_600)
+    site.until(lambda: site.status("short").committed, 300)
+    assert site.runs[-1].worker.host == "spare-0"
+
+
+@known("journal/bugs/two-bad-hosts-pass-task-by-idle-good-one.md")
+def test_a_task_does_not_go_between_a_failing_host_and_a_temporary_code(monkeypatch):
+    def ended(attempt, *fields, make=workers.Ended):
+        hosts = [run.worker.host for run in site.runs if run.attempt.attempt == attempt]
+        return make(attempt, *fields, exit_code=75 if "grid-1" in hosts else 1)
+
+    monkeypatch.setattr(workers, "Ended", ended)
+    site = Site(tidy(20), pools={"grid": (2, 1), "spare": (1, 1)})
+    for worker in site.nodes.workers[:2]:
+        fail_at_once(worker)
+    site.submit("one", each([0]), 1, temporary_exit_codes=[75], retries=20)
+    site.until(lambda: "one" in site.ends, 300)
+    assert len(site.runs) <= 4

@@ -1,0 +1,15 @@
+# Bad hosts get a sound map cancelled while another owner keeps the good host busy
+
+**Open.** Found by a model tester, on real processes, as a gap in [another fix](urgent-work-lets-bad-hosts-cancel-a-map.md). 0.4.0 has it too.
+
+**How it showed.** The map's owner had long tasks on the good host, so each slot that came free went to another owner. After 14 s the map was cancelled, and had never been tried there.
+
+**Cause.** Groups and owners were ranked before the probe to which that host was invited.
+
+**Tried,** so that the tester's script holds, also with `--control`. That probe goes ahead of all.
+
+**Cost.** A bad release takes one slot from anybody's work on each of under eight hosts, for as long as it takes to fail. Until then no work waits on the pool's busy workers, and room may be kept for a large probe, as for any large task.
+
+**Why it is not in.** It came too late for a tester to try it, and for all the trials. [The figures so far](retries-all-on-one-host.md) show no harm.
+
+**Test.** `test_so_does_one_that_another_owners_work_keeps_busy`, which is expected to fail.
