@@ -12,7 +12,6 @@ from carousel.protocol import storage as m
 from carousel.protocol.delivery import DeliverOutputs, OpenDestination, RemoveFiles
 from carousel.storage.export import Exporter
 from carousel.storage.node import StorageNode
-from tests.support.expected_failures import known
 from tests.support.exports import deliver, parcel, tree
 from tests.support.sites import make_site, until
 from tests.support.sizes import both_sizes
@@ -148,7 +147,6 @@ async def test_a_node_that_wakes_to_a_closed_connection_delivers_nothing(
     assert not opened.outage and not tree(tmp_path / "to")
 
 
-@known("journal/bugs/paused-node-removes-after-collect-has-spared.md")
 async def test_a_removal_that_ends_a_long_silence_lapses(rig, tmp_path, monkeypatch):
     """It has waited in the socket, and its leader may have spared those files since."""
     link, _ = await watched_link(rig, monkeypatch)
