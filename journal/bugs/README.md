@@ -598,6 +598,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [bad-sector-in-seed-loses-whole-catalog](bad-sector-in-seed-loses-whole-catalog.md) | One bad sector near the end of a single coordinator's log, and `backup --from-disk` saved nothing |
 | [bare-mount-below-destination](bare-mount-below-destination.md) | Outputs went into a bare mount point below the destination, and were dropped |
 | [busy-answer-behind-redirector-leaks-pin](busy-answer-behind-redirector-leaks-pin.md) | One error in answer to a release, behind a redirector, leaves the file pinned |
+| [busy-neighbour-lets-bad-hosts-cancel-a-map](busy-neighbour-lets-bad-hosts-cancel-a-map.md) | Bad hosts get a sound map cancelled while another owner keeps the good host busy |
 | [cache-keeps-lost-write](cache-keeps-lost-write.md) | A write that the worker's disk lost got into its cache |
 | [cache-serves-a-replaced-calibration](cache-serves-a-replaced-calibration.md) | Workers gave a redo the old calibration, though tape and the buffer had the new one |
 | [call-hangs-on-dead-connection](call-hangs-on-dead-connection.md) | A call hung for ever if its connection died in silence |
@@ -609,6 +610,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [cancelled-step-lifts-group-outputs](cancelled-step-lifts-group-outputs.md) | A cancelled step lifted a group's `--outputs` |
 | [cancelled-sums-pile-up](cancelled-sums-pile-up.md) | Each cancelled sum took a group further past its `--outputs` |
 | [checked-function-commits-cut](checked-function-commits-cut.md) | `main \|\| exit 1` goes on after a failure inside `main` |
+| [closed-successor-stalls-collect](closed-successor-stalls-collect.md) | One successor that cannot be read stalls a `collect` |
 | [collect-before-the-cure-takes-last-version](collect-before-the-cure-takes-last-version.md) | A `collect` that was the first to meet a dead folder removed last versions |
 | [collect-ends-at-copied-folder](collect-ends-at-copied-folder.md) | `collect` exited with 0 and removed nothing, at a folder that had been copied |
 | [collect-exits-0-after-a-move](collect-exits-0-after-a-move.md) | `collect` exited with 0 though a move had stopped it |
@@ -867,7 +869,9 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [passing-error-makes-archived-output-lost](passing-error-makes-archived-output-lost.md) | A passing error of `archiveinfo` made outputs lost that the site had |
 | [path-reaches-under-a-closed-endpoint](path-reaches-under-a-closed-endpoint.md) | A `path` reached under an endpoint that was closed to its owner |
 | [paused-campaigns-room-stops-another-unseen](paused-campaigns-room-stops-another-unseen.md) | A paused campaign's room stopped another, with no alarm |
+| [paused-node-removes-after-collect-has-spared](paused-node-removes-after-collect-has-spared.md) | A paused node removes files after `collect` has said that they stay |
 | [paused-single-coordinator-is-not-fenced](paused-single-coordinator-is-not-fenced.md) | A single coordinator that had been replaced went on accepting changes |
+| [pilot-near-deadline-keeps-task-from-idle-pool](pilot-near-deadline-keeps-task-from-idle-pool.md) | A pilot near its deadline keeps a task from an idle pool |
 | [pilots-inherit-memory-of-their-factory](pilots-inherit-memory-of-their-factory.md) | Pilots took the memory of the job that submitted them |
 | [pilots-on-another-cluster-pass-max](pilots-on-another-cluster-pass-max.md) | Pilots on another Slurm cluster were taken for dead, and `--max` was passed |
 | [pilots-wait-with-no-reason](pilots-wait-with-no-reason.md) | Pilots that Slurm would never start waited with no reason shown |
@@ -1002,6 +1006,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [simulate-calls-slow-retries-stuck](simulate-calls-slow-retries-stuck.md) | `simulate` called a week of retries stuck |
 | [single-input-task-never-overtakes](single-input-task-never-overtakes.md) | A small campaign's task with one input waited for the sweep, while its others overtook |
 | [single-serves-a-rolled-back-machine](single-serves-a-rolled-back-machine.md) | A single coordinator served the old catalog of a rolled-back machine |
+| [slow-removal-never-ends](slow-removal-never-ends.md) | A `collect` never ends at a very slow store |
 | [slow-store-refuses-delete](slow-store-refuses-delete.md) | A slow store made a sound delete fail |
 | [small-campaigns-finish-ignores-cores](small-campaigns-finish-ignores-cores.md) | A request's finish ignored its cores |
 | [snakemake-example-fails-whole-batches](snakemake-example-fails-whole-batches.md) | The Snakemake example failed a whole batch for one file's name |
@@ -1058,6 +1063,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [tstp-commits-untraced-cut-output](tstp-commits-untraced-cut-output.md) | An untraced command committed a cut output after a batch system's `TSTP` |
 | [twin-fills-a-second-share](twin-fills-a-second-share.md) | A refused twin got its node's whole share whenever the node had no link |
 | [twin-passes-for-a-move](twin-passes-for-a-move.md) | A second process under a cut-off node's name got its share |
+| [two-bad-hosts-pass-task-by-idle-good-one](two-bad-hosts-pass-task-by-idle-good-one.md) | Two bad hosts pass a task to and fro while the good one is idle |
 | [two-commands-get-one-revision](two-commands-get-one-revision.md) | One `amend` could give two commands the same revision |
 | [two-gateways-share-one-hpss-draft](two-gateways-share-one-hpss-draft.md) | A paused gateway's `hsi` cut into the standby's copy, and an input that was half zeros committed |
 | [two-lost-manifests-pass-for-one](two-lost-manifests-pass-for-one.md) | Two lost manifests in a row passed for one |
