@@ -86,7 +86,7 @@ These are as strict as before:
 Two later changes were read too:
 
 - **Seed 440128** no longer has to yield, so it may test nothing. The directed test that took over fails with the rule from before be317d83, which was run again.
-- **Trials get 1,200 s of the clock, not 300.** No seed, fault or limit in virtual time has changed. A change that makes a trial up to four times slower is no longer noticed there.
+- **Trials get 1,200 s of the clock, not 300.** No seed, fault or limit in virtual time has changed. A change that makes a trial up to four times slower would no longer be noticed there, so this was undone.
 - **`collect_a_whole_redo`** [now waits for its `collect`](bugs/trial-ends-before-its-collect.md). All old files must still go, but within the trials' patience, and not by the first audit. No promise gives that time. The other changes of a0293efc follow a call's new shape, or add a case.
 
 ## Three later changes, read by a model that had written none of them
@@ -96,3 +96,5 @@ Two later changes were read too:
 | 48f5757d: two gateway tests set `CARTRIDGE_FRACTION` to 1 | As strict | No assertion changed, and each still fills all of `staged_bytes`, which one cartridge no longer can. With that limit doubled in the product, all four cases fail. The second test's alarms also rise at the real fraction, with two stuck cartridges |
 | 2ebc024d: `Books.patience_s` judges a redo by its campaign's owner | As strict, and now as the manual has it | In 21 trials with groups, the old and the new judge agreed on all 96 campaigns that were no redo. Of seven redos, the new one was stricter for five, and looser for two, as it is for one whose campaign was assigned to a group that may yield |
 | f9bad823: `test_ceiling.py` | As strict as before it was bent | The old bound of 60 files holds under the old allowance. With a plan that does not inherit the ceiling, both tests fail: 65 for 60, and 66 for 64 |
+
+A further model read de378e2b, which makes the trials' `_stranded` follow 583b297e. It no longer demands that delivered intermediates go once their destination is removed, which was the bug, and now fails if they do. It was read, and not run against a planted bug.

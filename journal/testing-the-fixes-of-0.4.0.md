@@ -36,9 +36,16 @@ Each tester is a model that wrote none of the code. The kinds are model-labelled
 | ea24c3dc | clients' records against 176 of the 272 promises: 42,428 commits, 590 faults | 57 | 2 | 0 | 2 | 0 | 1 | not judged |
 | ea24c3dc | removals, backup, restore, upgrade | 34 | 3 | 0 | 0 | 1 | 1 | 2 |
 | ea24c3dc | XRootD, scans, `on_tape`, repeats | 40 | 0 | 2 | 4 | 1 | 3 | 1 |
-| ea24c3dc | workers, dispatch, `map` | 48 | 0 | 0 | 8 | 3 | 1 | 0 |
+| ea24c3dc | workers, dispatch, `map` | 48 | 0 | 0 | 7 | 3 | 2 | 0 |
+| the fifth fixes | XRootD, `--fetch --delete` | 16 | 0 | 0 | 0 | 2 | 4 | 4 |
+| the fifth fixes | `map`, ROOT, groups | 25 | 0 | 0 | 8 | 1 | 7 | 13 |
+| the fifth fixes | removals, groups, repeats | 17 | 1 | 0 | 0 | 2 | 1 | 3 |
+| the fixes of those finds | removals | 26 | 2 | 0 | 1 | 2 | 0 | 2 |
+| the fixes of those finds | `map` | 22 | 0 | 0 | 3 | 0 | 7 | 8 |
+| the fixes of those finds | XRootD, and redirects at `rest` and S3 | 15 | 0 | 0 | 0 | 1 | 1 | 2 |
 
-So 19 of the 30 finds in the first fixes were made by those, each of which had passed its test and its script. In the second fixes it was at least 11 of 45. In the third and those after it, it was 35 of 50. The rate has not fallen, though no clients' record has shown a loss.
+So 19 of the 30 finds in the first fixes were made by those, each of which had passed its test and its script. In the second fixes it was at least 11 of 45. In the third and those after it, it was 35 of 50. In the fifth and those after it, it was 32 of 43.
+The rate has not fallen. 20 of those 32 came from four rounds of patches to what `map` sends, and most of these were then undone. Those six testers had 30 minutes, or nearly, and stopped early.
 Many regressions came from guesses about others' programs: the text of scripts, stages' files, `xrdfs`, and which name is a link.
 
 The 208 scripts of the known bugs, without the long scrub, were run once at 89b57a47, with their triggers: 197 hold, 6 show their bug, and 5 cannot set up.
