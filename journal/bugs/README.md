@@ -617,6 +617,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [collect-leaves-files-of-absent-data-server](collect-leaves-files-of-absent-data-server.md) | `collect` leaves the files of an absent data server, and says that they have left |
 | [collect-refuses-after-an-earlier-move](collect-refuses-after-an-earlier-move.md) | `collect` refused sound successors of a step that had once had another folder |
 | [collect-removes-long-after-its-look](collect-removes-long-after-its-look.md) | `collect` removed last versions long after it had seen their successors |
+| [collect-says-removed-outputs-stay](collect-says-removed-outputs-stay.md) | `collect` says that outputs stay whose files it has already removed |
 | [collect-skips-offline-files](collect-skips-offline-files.md) | `collect` left offline files on tape, and called them collected |
 | [collect-takes-first-version-for-successor](collect-takes-first-version-for-successor.md) | A first version passed for a lost third, once `path` had been changed |
 | [collect-takes-last-version-after-replacement](collect-takes-last-version-after-replacement.md) | `collect` removed a task's last version, whose successor had gone to a dead folder |
@@ -790,6 +791,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [map-drops-subclasses](map-drops-subclasses.md) | Cuts that a mapped function looked for were missing in its task |
 | [map-enum-loses-its-members-attributes](map-enum-loses-its-members-attributes.md) | An enumeration reached a map's task without its members' attributes |
 | [map-enum-with-own-new-gets-wrong-values](map-enum-with-own-new-gets-wrong-values.md) | An enumeration with its own `__new__` had other numbers in a map's task |
+| [map-fails-on-inherited-typeddict](map-fails-on-inherited-typeddict.md) | Every task of a `map` fails if a notebook's `TypedDict` inherits another |
 | [map-fixes-send-bystanders](map-fixes-send-bystanders.md) | Fixes of `map` that guessed what a function uses broke sound maps |
 | [map-gives-up-on-run-of-bad-files](map-gives-up-on-run-of-bad-files.md) | A run of bad files cancelled a map, or cut its partial results short |
 | [map-is-cancelled-by-two-bad-hosts](map-is-cancelled-by-two-bad-hosts.md) | Two idle bad hosts got a sound map cancelled |

@@ -353,3 +353,13 @@ def test_a_query_gets_a_global_of_any_size_that_can_be_sent():
 def test_a_submodule_that_only_inner_code_uses_is_sent():
     function = notebook("import wsgiref.util\nf = lambda: lambda: wsgiref.util")
     assert b"wsgiref.util" in mapped_task.pack(function)
+
+
+@known("journal/bugs/map-fails-on-inherited-typeddict.md")
+def test_a_typed_dict_may_inherit_another(mapped):
+    cells = "import typing\nclass A(typing.TypedDict): x: int\nclass B(A): y: int\n"
+    try:
+        found = mapped(notebook(cells + "f = lambda: B(x=1, y=2)"))
+    except TypeError as error:
+        found = error
+    assert found == {"x": 1, "y": 2}

@@ -20,7 +20,7 @@ from carousel.protocol.commands import (
 )
 from carousel.protocol.worker import OutputFile
 from tests.support.deliveries import OWN, URL, Moving, destroy_holders
-from tests.support.expected_failures import known
+from tests.support.expected_failures import known, need
 from tests.support.places import Place
 
 FOLDER, BLESSED = "/out", "new-replaces-old"
@@ -736,3 +736,23 @@ def test_a_collect_ends_at_a_store_that_takes_long_over_each_file():
     site.collect("calib")
     site.wait(10_000)
     assert not site.status("calib").uncollected
+
+
+@known("journal/bugs/collect-says-removed-outputs-stay.md")
+def test_a_collect_counts_as_stopped_only_the_outputs_whose_files_stay():
+    def carry_out(order):
+        if not isinstance(order, m.RemoveFiles):
+            return Moving.carry_out(site, order)
+        for path in sorted(place.files.keys() - old) + sorted(old)[:1]:
+            place.files.pop(path, None)
+        return m.OrderDone(order.token, "it took too long")
+
+    site = Moving(path=OWN, drop=True)
+    old = set((place := site.places[URL]).files)
+    site.redo("reco", range(4))
+    site.settle()
+    site.carry_out = carry_out
+    site.command(Collect(campaign="reco"))
+    site.wait(1_000)
+    need(len(place.files) == 3)
+    assert site.status("reco").collects_stopped == 3
