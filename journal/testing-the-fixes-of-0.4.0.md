@@ -43,13 +43,20 @@ Each tester is a model that wrote none of the code. The kinds are model-labelled
 | the fixes of those finds | removals | 26 | 2 | 0 | 1 | 2 | 0 | 2 |
 | the fixes of those finds | `map` | 22 | 0 | 0 | 3 | 0 | 7 | 8 |
 | the fixes of those finds | XRootD, and redirects at `rest` and S3 | 15 | 0 | 0 | 0 | 1 | 1 | 2 |
+| the last fixes | a removal's time limit, an upgrade and a restore | 15 | 2 | 0 | 0 | 0 | 0 | 0 |
+| the last fixes | four cures in dispatch, of which two were then dropped | 15 | 0 | 0 | 0 | 2 | 1 | 3 |
 
-So 19 of the 30 finds in the first fixes were made by those, each of which had passed its test and its script. In the second fixes it was at least 11 of 45. In the third and those after it, it was 35 of 50. In the fifth and those after it, it was 32 of 43.
-The rate has not fallen. 20 of those 32 came from four rounds of patches to what `map` sends, and most of these were then undone. Those six testers had 30 minutes, or nearly, and stopped early.
+So 19 of the 30 finds in the first fixes were made by those, each of which had passed its test and its script. In the second fixes it was at least 11 of 45. In the third and those after it, it was 35 of 50. In the fifth and those after it, it was 35 of 48.
+The rate has not fallen. 20 of those 35 came from four rounds of patches to what `map` sends, and most of these were then undone. Those eight testers had 25 to 30 minutes, and stopped early.
 Many regressions came from guesses about others' programs: the text of scripts, stages' files, `xrdfs`, and which name is a link.
 
 The 208 scripts of the known bugs, without the long scrub, were run once at 89b57a47, with their triggers: 197 hold, 6 show their bug, and 5 cannot set up.
 The six are Bash's four rules, `dead-rack-bars-restart-with-five-witnesses` and `restore-repeats-alarm-under-new-id`. The five are those at the end, and `paused-campaigns-room-stops-another-unseen`, which had too little staged at a load of 100.
+
+At 71a7a2c1 they were run again, the scrub too, at a load of about 100. Five show their bug: three of Bash's rules, and the two named above. The four ported ones cannot set up.
+Nor could `new-pilots-cut-short-the-wait-for-workers`, which held when it was run again. All others hold. Their controls were run at c3129d07, and only `dead-rack-bars-restart-with-five-witnesses` failed that.
+The older `scale/repack-breaks-large-inventory` can no longer set up, since a move with no checksum is refused. The test in [its entry](bugs/repack-breaks-large-inventory.md) stands for it.
+A clients' record at 71a7a2c1, of 332 campaigns, 4,719 commits and 36 faults, passed all 196 kinds of check. Its tester had loosened some of those after false alarms.
 
 ## What went wrong
 

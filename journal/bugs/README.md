@@ -914,6 +914,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [rehearse-calls-a-long-fault-stuck](rehearse-calls-a-long-fault-stuck.md) | `rehearse` called a run stuck while its own fault lasted |
 | [rehearse-drops-deadlines](rehearse-drops-deadlines.md) | `rehearse` left a scenario's deadlines out |
 | [relisted-second-copy-erases-first](relisted-second-copy-erases-first.md) | The second copy's own listing erased the first copy |
+| [removal-waits-in-leader-for-witnesses](removal-waits-in-leader-for-witnesses.md) | A removal waited for the log, and went out after `collect` had spared its files |
 | [removed-database-leaks-every-large-output](removed-database-leaks-every-large-output.md) | Large outputs whose rows were gone were never used, counted or removed |
 | [removed-member-keeps-the-endpoint](removed-member-keeps-the-endpoint.md) | An owner who had left a group still wrote to that group's endpoint |
 | [renamed-dataset-loses-archived-output](renamed-dataset-loses-archived-output.md) | Outputs on tape were called lost after their dataset was renamed |

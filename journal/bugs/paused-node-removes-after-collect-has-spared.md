@@ -8,6 +8,6 @@ Found by a model tester, on real processes, as a gap in [the lapse of a removal]
 
 **Fix.** A node that reads a removal at the end of a long silence counts its time from the start of that silence.
 
-**What is left.** A silence under 3 s is not counted, so an order can go on for that long after its limit.
+**What is left.** A silence under 3 s is not counted, so an order can go on for that long after its limit. A later tester lost two outputs so, at a slow store. The node cannot tell such a pause from the time between two heartbeats.
 
 **Test.** `tests/storage/test_node_connections.py`, `test_a_removal_that_ends_a_long_silence_lapses`.

@@ -38,7 +38,7 @@ class Watched(Harness):
         return Watched(catalog, self.context.epoch + 1)
 
 
-def outbox():
+def outbox(**options):
     out = []
     box = Outbox(
         store=lambda records: None,
@@ -46,5 +46,6 @@ def outbox():
         answer=lambda request, answer: out.append(answer),
         drop=out.append,
         run=out.append,
+        **options,
     )
     return box, out

@@ -97,6 +97,7 @@ class Leader:
             drop=self.hub.drop,
             run=self._start_job,
             look_up=self._start_lookup,
+            clock=time.monotonic,
         )
         self._offload = offload
         self._lookups: set[asyncio.Task[Any]] = set()
