@@ -873,7 +873,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [paused-campaigns-room-stops-another-unseen](paused-campaigns-room-stops-another-unseen.md) | A paused campaign's room stopped another, with no alarm |
 | [paused-node-removes-after-collect-has-spared](paused-node-removes-after-collect-has-spared.md) | A paused node removes files after `collect` has said that they stay |
 | [paused-single-coordinator-is-not-fenced](paused-single-coordinator-is-not-fenced.md) | A single coordinator that had been replaced went on accepting changes |
-| [pilot-near-deadline-keeps-task-from-idle-pool](pilot-near-deadline-keeps-task-from-idle-pool.md) | A pilot near its deadline keeps a task from an idle pool |
+| [pilot-near-deadline-keeps-task-from-idle-pool](pilot-near-deadline-keeps-task-from-idle-pool.md) | A pilot near its deadline kept a task from an idle pool |
 | [pilots-inherit-memory-of-their-factory](pilots-inherit-memory-of-their-factory.md) | Pilots took the memory of the job that submitted them |
 | [pilots-on-another-cluster-pass-max](pilots-on-another-cluster-pass-max.md) | Pilots on another Slurm cluster were taken for dead, and `--max` was passed |
 | [pilots-wait-with-no-reason](pilots-wait-with-no-reason.md) | Pilots that Slurm would never start waited with no reason shown |
@@ -1066,7 +1066,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [tstp-commits-untraced-cut-output](tstp-commits-untraced-cut-output.md) | An untraced command committed a cut output after a batch system's `TSTP` |
 | [twin-fills-a-second-share](twin-fills-a-second-share.md) | A refused twin got its node's whole share whenever the node had no link |
 | [twin-passes-for-a-move](twin-passes-for-a-move.md) | A second process under a cut-off node's name got its share |
-| [two-bad-hosts-pass-task-by-idle-good-one](two-bad-hosts-pass-task-by-idle-good-one.md) | Two bad hosts pass a task to and fro while the good one is idle |
+| [two-bad-hosts-pass-task-by-idle-good-one](two-bad-hosts-pass-task-by-idle-good-one.md) | Two bad hosts passed a task to and fro while the good one was idle |
 | [two-commands-get-one-revision](two-commands-get-one-revision.md) | One `amend` could give two commands the same revision |
 | [two-gateways-share-one-hpss-draft](two-gateways-share-one-hpss-draft.md) | A paused gateway's `hsi` cut into the standby's copy, and an input that was half zeros committed |
 | [two-lost-manifests-pass-for-one](two-lost-manifests-pass-for-one.md) | Two lost manifests in a row passed for one |

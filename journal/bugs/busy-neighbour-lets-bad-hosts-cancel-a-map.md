@@ -10,6 +10,7 @@
 
 **Cost.** A bad release takes one slot from anybody's work on each of under eight hosts, for as long as it takes to fail. Until then no work waits on the pool's busy workers, and room may be kept for a large probe, as for any large task.
 
-**Why it is not in.** It came too late for a tester to try it, and for all the trials. [The figures so far](retries-all-on-one-host.md) show no harm.
+**Why it is not in.** A second model tester gave a group with a share of 10% eight broken campaigns, whose probes took 15 s to fail. They took every slot that came free on the good host. The group with 90% committed no task in 40 s, and 40 without this cure.
+One broken campaign with `cores = 4` also had that host kept empty for its probe: another group committed 0 tasks in 60 s, and not 87.
 
 **Test.** `test_so_does_one_that_another_owners_work_keeps_busy`, which is expected to fail.

@@ -13,6 +13,7 @@ It was left out, since neither the trials nor the scheduling benchmarks had been
 `helix`, `urgent`, `stalled`, `slow`, `hold`, `aside` and the ten hard workloads gave the manual's figures on seed 9601, and with this cure alone so did the first nine workloads.
 Of the suite's 323 tests of trials, 215 were run and passed. One test had failed in an earlier run at a load of over 100, which was cut off before it said which.
 With [a fourth cure](two-bad-hosts-pass-task-by-idle-good-one.md), 544 tests of tasks, pools, bad hosts and planted bugs gave their expected results.
-It was left out again, since the other trials had not been run, and no tester had tried it.
+A second model tester then broke it, with no bad host at all. Two bad files at a campaign's end waited for an appeal that was never placed, since a neighbour with `cores = 1` refilled each slot of the other host.
+There was no alarm. Without this cure they are held in 10 s, so it was dropped.
 
 **Test.** `tests/core/tasks/test_blame_last_success.py` has an expected failure.

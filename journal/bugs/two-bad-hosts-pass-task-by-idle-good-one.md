@@ -1,15 +1,13 @@
-# Two bad hosts pass a task to and fro while the good one is idle
+# Two bad hosts passed a task to and fro while the good one was idle
 
-**Open.** Found by a model tester, on real processes. 0.4.0 has it too.
+Found by a model tester, on real processes. 0.4.0 has it too.
 
 **How it showed.** One host exited with 1, and one with a temporary code. After 100 s a task of a second had had eight tries, and none on the good host.
 
 **Cause.** After a setback the task kept off only the hosts of its setbacks, and after a failure only that one host. So each sent it to the other.
 
-**Tried,** so that the tester's script holds. Once a task has had a setback, the hosts of its failures join the same list, and it keeps off them all after either.
+**Fix.** Once a task has had a setback, the hosts of its failures join the same list, and it keeps off them all after either.
 
 **Wrong guess.** That only a failure which pauses the task needed this. The script still showed the bug in two runs of three, since a barred host's failure is forgiven at once. With both ways mended it held in four of four.
 
-**Why it is not in.** It came too late for a tester to try it, and for all the trials. [The figures so far](retries-all-on-one-host.md) show no harm.
-
-**Test.** `test_a_task_does_not_go_between_a_failing_host_and_a_temporary_code`, which is expected to fail. It has only the first way. The second is shown by the tester's script alone.
+**Test.** `test_a_task_does_not_go_between_a_failing_host_and_a_temporary_code`. It has only the first way. The second is shown by the tester's script alone.

@@ -261,7 +261,6 @@ def test_so_does_one_that_another_owners_work_keeps_busy():
     assert site.status("map").committed and site.status("short").ready
 
 
-@known("journal/bugs/pilot-near-deadline-keeps-task-from-idle-pool.md")
 def test_a_worker_that_cannot_take_a_task_does_not_keep_it_from_an_idle_pool():
     site = Site(tidy(20), pools={"grid": (2, 1), "spare": (1, 1)})
     site.submit("long", each([0]), seconds=10**6, pools=["grid"])
@@ -273,7 +272,6 @@ def test_a_worker_that_cannot_take_a_task_does_not_keep_it_from_an_idle_pool():
     assert site.runs[-1].worker.host == "spare-0"
 
 
-@known("journal/bugs/two-bad-hosts-pass-task-by-idle-good-one.md")
 def test_a_task_does_not_go_between_a_failing_host_and_a_temporary_code(monkeypatch):
     def ended(attempt, *fields, make=workers.Ended):
         hosts = [run.worker.host for run in site.runs if run.attempt.attempt == attempt]

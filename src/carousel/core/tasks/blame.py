@@ -459,7 +459,7 @@ class Blame:
             len(self.doubts.get(queue.id, {}).get(task, ())) + queue.campaign.failures_at[task]
         )
         if not failures or breaker.tripped:
-            self.workforce.run_again(run, host.name)
+            self.workforce.run_again(run, *self.retries.shun(run))
         elif failures <= spec.retries and not final:
             self.retries.after_failure(run, failures, ended.seconds)
         elif not queue.place_at[task]:

@@ -100,19 +100,21 @@ class Dispatcher:
         blocked = self.outputs_blocked
         self._allowance = MAX_ASSIGNED_PER_STEP
         # A task must not go to wait on a busy worker of one pool while another has a free slot.
-        for pool in sorted(self._workforce.pools.values(), key=lambda pool: not pool.idle):
-            if not (pool.idle or pool.spare or pool.passed):
-                continue
-            if len(waiting) > SHORTLIST:
-                self._offer_to_crowd(pool, blocked)
-            elif queues := self._startable(pool, blocked):
-                rank_requests(queues, self._queues.requests)
-                self._offer(pool, queues)
+        pools = self._workforce.pools.values()
+        for may_wait in (False, True) if len(pools) > 1 else (True,):
+            for pool in pools:
+                if not (pool.idle or pool.passed or (may_wait and pool.spare)):
+                    continue
+                if len(waiting) > SHORTLIST:
+                    self._offer_to_crowd(pool, blocked, may_wait)
+                elif queues := self._startable(pool, blocked):
+                    rank_requests(queues, self._queues.requests)
+                    self._offer(pool, queues, may_wait)
         if self._allowance <= 0:
             self._context.wake(self._context.now)
 
     def _offer(
-        self, pool: Pool, queues: list[TaskQueue], most: int = MAX_ASSIGNED_PER_STEP
+        self, pool: Pool, queues: list[TaskQueue], may_wait: bool, most: int = MAX_ASSIGNED_PER_STEP
     ) -> bool:
         """Give the pool's workers about so many tasks of these, at most. Say if any were taken."""
         before, floor = self._allowance, max(self._allowance - most, 0)
@@ -123,11 +125,11 @@ class Dispatcher:
             self._workforce.recall_passed(pool)
         if pool.idle:
             self._serve(pool, queues, urgency, floor, ahead=False)
-        if pool.spare and (queues := self._may_wait(pool, queues, urgency)):
+        if may_wait and pool.spare and (queues := self._may_wait(pool, queues, urgency)):
             self._serve(pool, queues, urgency, floor, ahead=True)
         return self._allowance < before
 
-    def _offer_to_crowd(self, pool: Pool, outputs_blocked: bool) -> None:
+    def _offer_to_crowd(self, pool: Pool, outputs_blocked: bool, may_wait: bool) -> None:
         """A newcomer to the crowd is first seen at the next line-up."""
         crowd, context = self._crowds[pool.name], self._context
         may_start = partial(self._may_start, pool, outputs_blocked)
@@ -140,10 +142,10 @@ class Dispatcher:
             context.wake(crowd.due_at)
         # An offer ends before a line's part of the shortlist can run dry, and lose it its turn.
         while (pool.idle or pool.spare or pool.passed) and (queues := crowd.shortlist(may_start)):
-            if not self._offer(pool, queues, crowd.depth):
+            if not self._offer(pool, queues, may_wait, crowd.depth):
                 break
         for queues in crowd.the_rest() if due and (pool.idle or pool.passed) else ():
-            self._offer(pool, [queue for queue in queues if may_start(queue)])
+            self._offer(pool, [queue for queue in queues if may_start(queue)], may_wait)
 
     def _may_wait(self, pool: Pool, queues: list[TaskQueue], urgency: Urgency) -> list[TaskQueue]:
         """Return those whose attempts may wait on a busy worker. If one needs a free slot, no less

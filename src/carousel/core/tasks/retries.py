@@ -31,8 +31,11 @@ class Setbacks:
 
     count: int = 0
     cause: str = ""
-    hosts: tuple[str, ...] = ()  # of those attempts, the latest first
+    hosts: tuple[str, ...] = ()  # of those attempts and of later failures, the latest first
     outlasted: int = 0  # workers that left while they ran it
+
+    def note_host(self, run: Run) -> None:
+        self.hosts = tuple(dict.fromkeys((run.worker.host.name, *self.hosts)))[:MAX_HOSTS_AVOIDED]
 
 
 class Retries:
@@ -53,14 +56,19 @@ class Retries:
 
     def after_failure(self, run: Run, failures: int, seconds: float) -> None:
         """`failures` counts this one, which ran for `seconds`."""
-        self._pause(run, self._pause_s(run.queue, failures - 1) - seconds, run.worker.host.name)
+        self._pause(run, self._pause_s(run.queue, failures - 1) - seconds, *self.shun(run))
+
+    def shun(self, run: Run) -> tuple[str, ...]:
+        """Note a failure. Return its host, and those of the task's setbacks, for it to keep off."""
+        setbacks = self._setbacks.get(run.queue.id, {}).get(run.task) or Setbacks()
+        setbacks.note_host(run)
+        return setbacks.hosts
 
     def after_setback(self, run: Run, cause: str, *, for_input: bool = False) -> None:
         """An input could not be fetched, or the worker was at fault."""
         setbacks = self._of(run)
         setbacks.count, setbacks.cause = setbacks.count + 1, cause
-        hosts = dict.fromkeys((run.worker.host.name, *setbacks.hosts))
-        setbacks.hosts = tuple(hosts)[:MAX_HOSTS_AVOIDED]
+        setbacks.note_host(run)
         if setbacks.count > FREE_SETBACKS:
             seconds = self._pause_s(run.queue, setbacks.count - FREE_SETBACKS - 1)
             self._pause(run, seconds, *setbacks.hosts, for_input=for_input)

@@ -443,9 +443,9 @@ class Workforce:
             del self.hosts[worker.host.name]
         self._recount_soon()
 
-    def run_again(self, run: Run, avoid: str = "", *, first: bool = True) -> None:
+    def run_again(self, run: Run, *avoid: str, first: bool = True) -> None:
         if run.task not in run.queue.runs:
-            self._queues.requeue(run.queue, run.task, avoid, first=first)
+            self._queues.requeue(run.queue, run.task, *avoid, first=first)
 
     def _lose(self, run: Run) -> None:
         self._forget(run)
