@@ -54,7 +54,7 @@ The 208 scripts of the known bugs, without the long scrub, were run once at 89b5
 The six are Bash's four rules, `dead-rack-bars-restart-with-five-witnesses` and `restore-repeats-alarm-under-new-id`. The five are those at the end, and `paused-campaigns-room-stops-another-unseen`, which had too little staged at a load of 100.
 
 At 71a7a2c1 they were run again, the scrub too, at a load of about 100. Five show their bug: three of Bash's rules, and the two named above. The four ported ones cannot set up.
-Nor could `new-pilots-cut-short-the-wait-for-workers`, which held when it was run again. All others hold. Their controls were run at c3129d07, and only `dead-rack-bars-restart-with-five-witnesses` failed that.
+Nor could `new-pilots-cut-short-the-wait-for-workers`, which held when it was run again. All others hold. Their controls were run at c3129d07, where only `dead-rack-bars-restart-with-five-witnesses` failed and `cut-upload-removes-delivered-file` could not set up.
 The older `scale/repack-breaks-large-inventory` can no longer set up, since a move with no checksum is refused. The test in [its entry](bugs/repack-breaks-large-inventory.md) stands for it.
 A clients' record at 71a7a2c1, of 332 campaigns, 4,719 commits and 36 faults, passed all 196 kinds of check. Its tester had loosened some of those after false alarms.
 

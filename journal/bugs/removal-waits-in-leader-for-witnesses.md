@@ -9,7 +9,7 @@ Found by a model tester, on real processes, as a third gap in [the lapse of a re
 **Fix.** `Outbox`, which every order passes, takes the wait off the order's limit. The tester's script holds at 14 and 25 s, and with its control. No further tester has tried to break it.
 
 **Not chosen.** To blank the order when the leader gives it up, which would miss a wait of just under the limit.
-A deadline on one shared clock would replace this fix and [the node's](paused-node-removes-after-collect-has-spared.md), but nothing else here trusts two machines' clocks to agree.
+A deadline on one shared clock would replace this fix and [the node's](paused-node-removes-after-collect-has-spared.md), but a clock that is wrong would then stop or prolong removals.
 
 **Test.** `test_the_wait_for_the_log_counts_towards_a_removal_s_time_limit` in `tests/core/test_outbox.py`.
 
