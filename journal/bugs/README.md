@@ -786,6 +786,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [map-cannot-read-results-with-slots](map-cannot-read-results-with-slots.md) | `results()` could not read a dataclass with slots |
 | [map-cannot-send-cached-function](map-cannot-send-cached-function.md) | `map` could not run a notebook's function that has `functools.cache` |
 | [map-cannot-use-a-pool](map-cannot-use-a-pool.md) | A mapped function could not give the caller's other functions to a `multiprocessing.Pool` |
+| [map-copies-library-sentinel](map-copies-library-sentinel.md) | A mapped task gets a copy of a library's sentinel |
 | [map-drops-cached-functions-attributes](map-drops-cached-functions-attributes.md) | A cached function lost its attributes on the way to a task |
 | [map-drops-override-and-submodule](map-drops-override-and-submodule.md) | A task lacked a class's override, and a submodule |
 | [map-drops-subclasses](map-drops-subclasses.md) | Cuts that a mapped function looked for were missing in its task |

@@ -363,3 +363,10 @@ def test_a_typed_dict_may_inherit_another(mapped):
     except TypeError as error:
         found = error
     assert found == {"x": 1, "y": 2}
+
+
+@known("journal/bugs/map-copies-library-sentinel.md")
+def test_a_default_that_is_a_library_s_sentinel_stays_the_same_object(mapped):
+    cells = "import dataclasses, functools\n@dataclasses.dataclass\n"
+    cells += "class Mine: gain: object = functools._NOT_FOUND\n"
+    assert mapped(notebook(cells + "f = lambda: Mine().gain is functools._NOT_FOUND"))
