@@ -1,3 +1,3 @@
 """What the processes say to each other. Plain data: nothing here does I/O."""
 
-VERSION = 5
+VERSION = 6
