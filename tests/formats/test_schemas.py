@@ -5,7 +5,7 @@ import json
 import msgspec
 import pytest
 
-from carousel.core.catalog import records
+from carousel.core.catalog.records import attempts as records
 from carousel.protocol import worker
 from tests.formats import schemas
 
@@ -34,7 +34,7 @@ def test_a_change_asks_for_the_numbers_that_it_needs(monkeypatch, module, name, 
         novel = msgspec.defstruct(name, [("size", int)], module=module.__name__)
         monkeypatch.setattr(module, name, novel, raising=False)
     else:
-        pinned["stored"][f"core.catalog.records.{name}"].pop()
+        pinned["stored"][f"core.catalog.records.attempts.{name}"].pop()
     now = schemas.current()
     assert schemas.unversioned(pinned, now).keys() == numbers
     now["versions"] = {kind: version + 1 for kind, version in now["versions"].items()}

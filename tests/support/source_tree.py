@@ -2,6 +2,7 @@
 
 import ast
 import os
+from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).parents[2]
@@ -12,7 +13,12 @@ COPIES = {ROOT / "bench" / "referee.py", ROOT / "bench" / "workloads.py"}
 
 def modules(*folders: str) -> dict[Path, ast.Module]:
     paths = [path for folder in folders for path in (ROOT / folder).rglob("*.py")]
-    return {path: ast.parse(path.read_text()) for path in paths if path not in COPIES}
+    return {path: _parse(path) for path in paths if path not in COPIES}
+
+
+@cache
+def _parse(path: Path) -> ast.Module:
+    return ast.parse(path.read_text())
 
 
 def imported(tree: ast.Module) -> set[str]:

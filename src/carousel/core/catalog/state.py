@@ -17,6 +17,7 @@ from carousel.core.catalog import (
     failure_groups,
     history,
     mentions,
+    node_changes,
     notes,
     outputs,
 )
@@ -43,7 +44,6 @@ from carousel.core.catalog.site_facts import SiteFacts
 from carousel.core.catalog.steps import Ints
 from carousel.errors import NotFound
 from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
-from carousel.protocol.tape import MAIN
 from carousel.protocol.worker import Result
 
 COMMITTED = int(TaskState.COMMITTED)
@@ -97,14 +97,7 @@ class Catalog:
             r.Blamed: self._blamed,
             r.Suspected: lambda record: self.site.note_suspicions(record),
             r.NodeJoined: self._node_joined,
-            r.ShareChanged: self._share_changed,
-            r.SharesKnown: self._shares_known,
-            r.WrittenOff: self._written_off,
-            r.Absent: self._absent,
-            r.DeletesWrittenOff: self._deletes_written_off,
-            r.TapeRelieved: self._tape_relieved,
-            r.NodeDraining: self._node_draining,
-            r.NodeTidied: self._node_tidied,
+            **dict.fromkeys(node_changes.APPLIERS, self._node_changed),
             r.AttemptsVoided: self._attempts_voided,
             r.SupersededCounted: self._superseded_counted,
             r.SequelOwed: lambda it: self.site.owe_sequel(it),
@@ -119,11 +112,9 @@ class Catalog:
             r.FilesFailing: self._files_failing,
             r.CartridgeHeld: self._cartridge_held,
             r.HostDrained: self._host_drained,
-            r.CopiesListed: self._copies_listed,
             r.OrdersProven: self._orders_proven,
             r.SplitChosen: self._split_chosen,
             **dict.fromkeys((r.LaterSweep, r.Yielded), self._claims_noted),
-            r.OutputsVouched: self._outputs_vouched,
             **dict.fromkeys(get_args(GroupRecord), lambda record: self.site.groups.apply(record)),
             r.Noted: lambda note: self.apply(notes.typed(note)),
             r.RestoredFromBackup: self._restored,
@@ -619,58 +610,8 @@ class Catalog:
         node.most_bytes, node.standing, node.joining = record.most_bytes, "good", record.joining
         node.rack, node.takes_outputs = record.rack, record.takes_outputs
 
-    def _share_changed(self, record: r.ShareChanged) -> None:
-        site, node = self.site, self.site.nodes[record.node]
-        edition = record.sharing_edition
-        if node.share_known or site.learned_bytes is None:
-            site.sharing_edition = max(site.sharing_edition, edition)
-        else:
-            if edition > site.learned_edition:
-                site.learned_bytes, site.learned_doubt_bytes, site.learned_edition = 0, 0, edition
-                site.learned_doubts = {}
-            counted_bytes = record.share_bytes * (edition == site.learned_edition)
-            site.learned_bytes += counted_bytes
-            if record.restarted:
-                site.learned_doubt_bytes = max(site.learned_doubt_bytes, counted_bytes)
-                site.learned_doubts[node.id] = counted_bytes
-            site.learned_total_bytes = max(site.learned_total_bytes, record.total_bytes)
-            known = record.files_edition
-            if known is not None and known <= site.backup_files_edition:
-                node.keep_copies([])
-            elif record.voids is not None:
-                node.keep_copies(record.voids)
-        node.share_bytes, node.share_known = record.share_bytes, True
-
-    def _shares_known(self, _: r.SharesKnown) -> None:
-        self.site.learned_bytes, self.site.learned_total_bytes = None, 0
-        for node in self.site.nodes:
-            node.share_bytes, node.share_known = node.share_bytes * node.share_known, True
-
-    def _written_off(self, record: r.WrittenOff) -> None:
-        node = self.site.nodes[record.node]
-        node.write_off_floor = record.floor
-        node.standing = "destroyed" if record.destroyed else "written_off"
-        if record.destroyed:
-            node.share_bytes, node.share_known, node.copy_floor = 0, True, record.floor
-            self.site.sharing_edition = record.floor
-
-    def _absent(self, record: r.Absent) -> None:
-        self.site.nodes[record.node].absent_s = record.seconds
-
-    def _deletes_written_off(self, record: r.DeletesWrittenOff) -> None:
-        self.site.nodes[record.node].deletes_written_off_at = record.at
-
-    def _tape_relieved(self, record: r.TapeRelieved) -> None:
-        self.site.reliefs[record.library] = record
-        self.site.read_floor = record.floor or self.site.read_floor
-        if record.library == MAIN:
-            self.site.tape_service = record.service
-
-    def _node_draining(self, record: r.NodeDraining) -> None:
-        self.site.nodes[record.node].draining = record.draining
-
-    def _node_tidied(self, record: r.NodeTidied) -> None:
-        self.site.nodes[record.node].tidied_floor = self.site.restored_floor
+    def _node_changed(self, record: Any) -> None:
+        node_changes.APPLIERS[type(record)](self.site, record)
 
     def _attempts_voided(self, record: r.AttemptsVoided) -> None:
         campaign, tasks = self.campaigns[record.campaign], r.unpack(record.tasks)
@@ -714,9 +655,6 @@ class Catalog:
     def _host_drained(self, record: r.HostDrained) -> None:
         _set_or_clear(self.site.drained_hosts, record.host, record.reason)
 
-    def _copies_listed(self, record: r.CopiesListed) -> None:
-        self.site.copies_listed = record
-
     def _orders_proven(self, record: r.OrdersProven) -> None:
         self.site.in_fixed_order, self.site.put_last = record.campaigns, record.last
 
@@ -733,9 +671,6 @@ class Catalog:
 
     def _claims_noted(self, record: r.LaterSweep | r.Yielded) -> None:
         history.note_claims(self.campaigns[record.campaign], record)
-
-    def _outputs_vouched(self, record: r.OutputsVouched) -> None:
-        self.site.nodes[record.node].vouched = record.incarnation, record.restored_floor
 
     def _restored(self, record: r.RestoredFromBackup) -> None:
         self.site.backup_files_edition = self.site.files_edition

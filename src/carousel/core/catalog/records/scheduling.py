@@ -1,0 +1,61 @@
+"""Records about the scheduler's decisions and limits."""
+
+from carousel.core.catalog.records.base import Record
+from carousel.units import duration
+
+
+class Limited(Record):
+    drives: int | None
+    buffer_bytes: int | None
+
+
+class SplitChosen(Record):
+    """The nodes' shares of the cap, on which accepted tasks rely. With none, they are the ideal."""
+
+    shares: dict[str, int]
+
+
+class OrdersProven(Record):
+    """The fixed order of the tasks with several inputs is now that of these campaigns."""
+
+    campaigns: list[int]
+    # By campaign, the tasks that it may put after all others, packed; or empty for all its tasks.
+    last: dict[int, bytes] = {}
+
+
+class LaterSweep(Record):
+    """Deferred tasks get one later sweep, and another each time that their owner defers some."""
+
+    campaign: int
+    spent: bool
+
+
+class YieldAfter(Record):
+    """An operator has decided for how long any campaign may hold others up; None for no limit."""
+
+    seconds: float | None
+
+
+class HeldUp(Record):
+    """These campaigns, and no others, have held others up for so long, by the leaders' count."""
+
+    seconds: dict[int, float]
+
+
+class Yielded(Record):
+    """A campaign has held others up for as long as it may. The next record withdraws claims."""
+
+    campaign: int
+    after_s: float
+    whole: bool  # it stands aside. Otherwise some of its held tasks are deferred
+
+    def in_words(self) -> str:
+        held = "held other campaigns up" + f" for {duration(self.after_s)}" * bool(self.after_s)
+        if self.whole:
+            return f"{held}, and stands aside with no claims until it can run again"
+        return f"{held}, so held tasks gave up their claims until a later sweep"
+
+
+AnySchedulingRecord = (
+    Limited | SplitChosen | OrdersProven | LaterSweep | YieldAfter | HeldUp | Yielded
+)
