@@ -1,0 +1,128 @@
+"""The counts of room. Each changes only with the task or file that it counts."""
+
+from collections import Counter, defaultdict
+from pathlib import Path
+
+from scheduler.state import MINOR, OWED, READING, STAGED, TAPE, Campaign, State, Task
+
+
+class Books(State):
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self.guests: set[int] = set()
+        self.debts: dict[int, dict[int, list[Campaign]]] = defaultdict(dict)
+        self.owed_since = [0.0] * self.cartridges
+        self.fronts: set[int] = set()  # debts that are leads
+
+    def count_claim(self, c: Campaign, file: int, sign: int) -> None:
+        others, size = self.owners[file], sign * self.size[file]
+        if sign < 0:
+            others.remove(c)
+        if self.state[file] != TAPE:
+            c.held += size
+        else:
+            c.unread += size
+            self.unread += size * (not others)
+            c.shared += size * bool(others)
+            if len(others) == 1:
+                others[0].shared += size
+        if sign > 0:
+            others.append(c)
+
+    def count_unopened(self, task: Task, sign: int) -> None:
+        for file in task.leads:
+            self.leading[file] += sign
+        c, edge = task.campaign, sign < 0
+        for file in task.inputs if task.linked else ():
+            if self.state[file] != TAPE:
+                size = sign * self.size[file]
+                c.pinned += size * (c.pending[file] == edge and file not in self.guests)
+                self.pinned += size * (self.pending[file] == edge)
+            c.pending[file] += sign
+            self.pending[file] += sign
+
+    def count_unready(self, task: Task, sign: int) -> None:
+        task.campaign.unready += sign * task.weight
+        self.unready += sign * task.weight
+
+    def mark_open(self, task: Task, sponsor: Campaign, in_turn: bool, guest: bool) -> None:
+        """Book all inputs. The debts are owed to the task's campaign and to the sponsor."""
+        self.leave_line(task, in_turn)
+        if task.missing:
+            self.count_unready(task, 1)
+        for file in task.inputs:
+            if self.state[file] == TAPE:
+                self.book(file, sponsor, in_turn, guest)
+            if self.state[file] == OWED:
+                for c in dict.fromkeys((task.campaign, sponsor)):
+                    self.owe(file, c, task.weight / task.missing)
+                if file in task.leads:
+                    self.fronts.add(file)
+
+    def book(self, file: int, sponsor: Campaign, in_turn: bool, guest: bool) -> None:
+        size, owners, cartridge = self.size[file], self.owners[file], self.cartridge[file]
+        if not self.debts[cartridge]:
+            self.owed_since[cartridge] = self.now
+        self.state[file], self.debts[cartridge][file] = OWED, []
+        self.booked += size
+        self.unread -= size
+        self.pinned += size * (self.pending[file] > 0)
+        if self.pending[file] and not in_turn:
+            self.count_ahead(file, True)
+        if guest:
+            self.guests.add(file)
+        for c in owners:
+            c.held += size
+            c.unread -= size
+            c.shared -= size * (len(owners) > 1)
+            c.pinned += size * (c.pending[file] > 0 and not guest)
+        for task in self.readers[file]:
+            task.unbooked -= 1
+            if not task.open and not task.unbooked:
+                self.mark_open(task, sponsor, in_turn=False, guest=False)
+            elif not task.open and self.pending[file] <= 1 / MINOR:
+                task.campaign.pinning[task] = None
+
+    def owe(self, file: int, c: Campaign, gain: float) -> None:
+        files = c.owed.setdefault(cartridge := self.cartridge[file], {})
+        if file not in files:
+            self.debts[cartridge][file].append(c)
+        files[file] = files.get(file, 0) + gain
+        if not c.ticket and cartridge not in self.visits:
+            self.enqueue(c)
+
+    def settle(self, file: int) -> None:
+        self.fronts.discard(file)
+        for c in self.debts[cartridge := self.cartridge[file]].pop(file):
+            del c.owed[cartridge][file]
+            if not c.owed[cartridge]:
+                del c.owed[cartridge]
+
+    def finish(self, task: Task, losers: str) -> None:
+        c, task.done = task.campaign, True
+        for attempt in task.attempts:
+            self.stop(attempt, losers)
+        c.opened -= 1
+        c.left -= 1
+        for file in task.inputs:
+            c.claims[file] -= 1
+            if not c.claims[file]:
+                del c.claims[file]
+                self.count_claim(c, file, -1)
+                self.release(file)
+        if not c.left:
+            c.ticket = 0
+            self.linked.pop(c, None)
+            self.levels -= Counter([c.terms.priority])
+
+    def release(self, file: int) -> None:
+        if self.owners[file] or self.state[file] == READING:
+            return
+        if self.state[file] == OWED:
+            self.settle(file)
+        if self.state[file] == STAGED:
+            self.remove(file)
+        self.booked -= self.size[file] * (self.state[file] != TAPE)
+        self.state[file] = TAPE
+        self.guests.discard(file)
+        del self.readers[file], self.owners[file]

@@ -1,0 +1,144 @@
+"""The line of linked tasks that is known to fit, and the campaigns that enter and leave it."""
+
+import math
+from collections import Counter, deque
+from pathlib import Path
+
+import numpy as np
+from world import Declaration
+
+from scheduler.slots import BREAKER
+from scheduler.state import DAY, HOUR, SMALL, STAGED, TAPE, TICK_S, Campaign, Group, State, Task
+
+
+class Line(State):
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self.line: deque[Task] = deque()
+        self.widths: list[int] = []
+        self.linked: dict[Campaign, None] = {}  # the campaigns in the line
+        self.ahead: set[int] = set()  # pins made out of turn, and the promised files
+        self.ahead_bytes = 0
+        self.promised: Counter[int] = Counter()  # file -> its readers at the end of the line
+        self.entrance: deque[Campaign] = deque()
+        self.spans: dict[Campaign, int] = {}  # rows of the trace
+        self.redraw_s = 0.0
+
+    def arrived(self, declaration: Declaration) -> None:
+        group, aside = self.options[declaration.name]
+        c = Campaign(declaration, self.groups.setdefault(group, Group(None)), aside, self.now)
+        c.tasks = self.describe(c)
+        c.line = deque(task for task in c.tasks if task.linked)
+        if not self.admit(c):
+            self.entrance.append(c)
+
+    def admit(self, c: Campaign) -> bool:
+        """A small campaign is promised its room at the end of the line. Others need a new line."""
+        files = [file for task in c.line for file in task.inputs]
+        need = sum(self.size[file] for file in set(files) if file not in self.ahead)
+        small = need <= SMALL * self.cap
+        if small and self.ahead_bytes + self.width() + need <= self.cap:
+            self.promised.update(files)
+            self.line.extend(c.line)
+            for file in files:
+                self.count_ahead(file, True)
+            self.activate(c)
+            return True
+        if (small and self.now < c.since + DAY / 4) or c.since < self.now < self.redraw_s:
+            return False
+        members = [*self.linked, c]
+        tasks = [t for m in members for t in (*m.skipped, *m.line) if not t.open]
+        stay = {t for t in tasks if t.turn == math.inf and t.campaign is not c and not small}
+        line, widths = self.draw_line([task for task in tasks if task not in stay])
+        promised = Counter(file for task in stay for file in task.inputs)
+        unopened = (t for t in line if any(self.state[file] == TAPE for file in t.inputs))
+        ahead = {f for t in unopened for f in t.inputs if self.state[f] != TAPE}.union(promised)
+        ahead_bytes = sum(self.size[file] for file in ahead)
+        if ahead_bytes + widths[0] > self.cap:
+            self.redraw_s = self.now + DAY / 8
+            return False
+        self.line, self.widths = deque(line + [task for task in tasks if task in stay]), widths
+        self.promised, self.ahead, self.ahead_bytes = promised, ahead, ahead_bytes
+        for turn, task in enumerate(line):
+            task.turn = turn
+        self.rank_cartridges(line)
+        self.activate(c)
+        for m in members:
+            m.line, m.skipped = deque(sorted((*m.skipped, *m.line), key=lambda t: t.turn)), []
+            self.lay_route(m)
+        return True
+
+    def activate(self, c: Campaign) -> None:
+        self.spans[c] = len(self._log["active"])
+        self._log["active"].append((c.terms.name, self.now, None))
+        c.left = len(c.tasks)
+        self.levels[c.terms.priority] += 1
+        if c.line:
+            self.linked[c] = None
+        for task in c.tasks:
+            for file in task.inputs:
+                self.readers[file].append(task)
+                task.unbooked += self.state[file] == TAPE
+                task.missing += self.state[file] != STAGED
+                if not c.claims[file]:
+                    self.count_claim(c, file, 1)
+                c.claims[file] += 1
+            self.count_unopened(task, 1)
+        self.add_stops(c)
+        for task in c.tasks:
+            if not task.unbooked:
+                self.mark_open(task, c, in_turn=False, guest=False)
+                if not task.missing:
+                    self.make_ready(task)
+            elif task.unbooked < len(task.inputs):
+                c.pinning[task] = None
+        self.lay_route(c)
+        self.enqueue(c)
+
+    def step_aside(self, c: Campaign) -> None:
+        """Give up every claim. What is left arrives again when the campaign may be well."""
+        name, since, _ = self._log["active"][self.spans[c]]
+        self._log["active"][self.spans[c]] = name, since, self.now
+        tasks = [task for task in c.tasks if not task.done]
+        while c.ready:
+            self.take_ready(c)
+        for task in tasks:
+            if not task.open:
+                self.leave_line(task, False)
+            elif task.missing:
+                self.count_unready(task, -1)
+        for task in tasks:
+            self.finish(task, "lost")
+        rows, t = np.isin(c.terms.task, [task.number for task in tasks]), c.terms
+        rest = Declaration(t.name, t.priority, t.pools, t.task[rows], t.file[rows])
+        self.at(self.now + (DAY if c.failures >= BREAKER else HOUR), self.come_back, rest)
+
+    def come_back(self, rest: Declaration) -> None:
+        if any(map(self.pool_is_up, rest.pools)):
+            self.arrived(rest)
+        else:
+            self.at(self.now + TICK_S, self.come_back, rest)
+
+    def count_ahead(self, file: int, ahead: bool) -> None:
+        self.ahead_bytes += self.size[file] * (ahead - (file in self.ahead))
+        (self.ahead.add if ahead else self.ahead.discard)(file)
+
+    def leave_line(self, task: Task, in_turn: bool) -> None:
+        task.open = True
+        task.campaign.opened += 1
+        task.campaign.pinning.pop(task, None)
+        self.count_unopened(task, -1)
+        for file in task.inputs if task.linked else ():
+            if task.turn == math.inf:
+                self.promised[file] -= 1
+            if not self.pending[file] or (in_turn and not self.promised[file]):
+                self.count_ahead(file, False)
+
+    def first(self, line: deque[Task]) -> Task | None:
+        while line and line[0].open:
+            line.popleft()
+        return line[0] if line else None
+
+    def width(self) -> int:
+        head = self.first(self.line)
+        return self.widths[int(head.turn)] if head and head.turn < math.inf else 0

@@ -1,0 +1,127 @@
+"""Whether a task may open."""
+
+from collections import deque
+from itertools import islice
+from pathlib import Path
+
+from scheduler.state import IDLE, SMALL, TAPE, TRIES, Campaign, Obstacle, State, Task
+
+BACKLOG = 1 / 2  # of the working room: what one campaign may have waiting for slots
+WINDOW = 16  # times the free room: what one campaign may hold
+CAUTION = 4  # bytes to commit, for each in the others' backlogs, to earn the free room once
+PINS = 1 / 3  # of the room that pins and backlogs leave: the pins that a sweep may make
+
+
+class Room(State):
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self.in_the_way: dict[Campaign, None] = {}
+        self.starved: tuple[Campaign, int, float] | None = None  # who, for what room, and when
+
+    def is_small(self, c: Campaign) -> bool:
+        return c.unread < SMALL * self.cap
+
+    def is_backed_up(self, c: Campaign, part: float) -> bool:
+        room = min(self.cap - self.booked + self.unready, self.cap - self.pinned - self.backlog)
+        earned = BACKLOG * min(1, SMALL + c.committed / self.cap)
+        return c.backlog > max(0, part * earned * room)
+
+    def is_full(self, c: Campaign, free: int, part: float) -> bool:
+        earned = (free / 2 + c.committed) / (CAUTION * (self.backlog - c.backlog) + 1)
+        over = c.held - c.pinned > min(WINDOW, earned) * free
+        return c.opened > 0 and (over or self.is_backed_up(c, part))
+
+    def is_clogged(self, c: Campaign) -> bool:
+        return c.pinned > self.width() + PINS * (self.cap - self.pinned - self.backlog)
+
+    def fits(self, c: Campaign, other: Campaign) -> bool:
+        """Whether all that `c` could ever leave on disk for `other` has room."""
+        idle = self.pinned + self.backlog + min(c.shared, other.shared)
+        return c is not other and idle <= IDLE * self.cap
+
+    def obstacle(self, task: Task, welcome: dict[Campaign, bool]) -> Obstacle | None:
+        c, size, free = task.campaign, self.size, self.cap - self.booked
+        new = [file for file in task.inputs if self.state[file] == TAPE]
+        need, idle = sum(size[file] for file in new), self.pinned + self.backlog
+        if self.starved and self.starved[0] is not c and self.booked > idle:
+            free -= self.starved[1]
+        if need > free or self.is_full(c, free, 1):
+            its_turn = not self.starved or self.starved[0] is c
+            if its_turn and not c.opened and idle + need <= self.cap and not self.is_stalled(c):
+                self.starved = c, need, self.now
+            return Obstacle("room", c)
+        pins = {c: -sum(size[f] for f in task.inputs if self.state[f] and c.pending[f] == 1)}
+        for file in new:
+            for other in self.owners[file]:
+                stays = other.pending[file] > (other is c and task.linked)
+                pins[other] = pins.get(other, 0) + size[file] * stays
+        is_head = task is self.first(self.line)
+        for other in (other for other in pins if not self.fits(c, other)):
+            if other is not c:  # a visit that has left a campaign out goes on doing so
+                part = 1 if other in welcome else 1 / 2
+                welcome[other] = welcome.get(other, True) and not self.is_backed_up(other, part)
+                if not welcome[other]:
+                    if other.may_step_aside:
+                        self.in_the_way[other] = None
+                    return Obstacle("sharer", other)
+            guest = other is not c and self.is_small(c)
+            if pins[other] > 0 and not is_head and (guest or self.is_clogged(other)):
+                first = self.first(other.line)
+                if not first or task is not self.first(c.line) or task.turn > first.turn:
+                    return Obstacle("pins", other)
+        jump = sum(size[f] for f in new if self.pending[f] > task.linked and f not in self.ahead)
+        if jump and not is_head and self.ahead_bytes + jump + self.width() > self.cap:
+            return Obstacle("turn", c)
+        return None
+
+    def try_open(
+        self, task: Task, sponsor: Campaign, welcome: dict[Campaign, bool], guest: bool = False
+    ) -> Obstacle | None:
+        if not (obstacle := self.obstacle(task, welcome)):
+            in_turn = task is self.first(self.line)
+            self.mark_open(task, sponsor, in_turn, guest or self.is_small(sponsor))
+            if self.starved and self.starved[0] is task.campaign:
+                self.starved = None
+        return obstacle
+
+    def line_of(self, obstacle: Obstacle) -> deque[Task]:
+        return self.line if obstacle.cause == "turn" else obstacle.whose.line
+
+    def follow_line(self, sponsor: Campaign, obstacle: Obstacle) -> None:
+        """Open tasks in the line's order. Those that a backed-up sharer holds up are passed by."""
+        c, welcome = obstacle.whose, dict[Campaign, bool]()
+        if c.skipped:
+            found = None if c.skipped[0].open else self.obstacle(c.skipped[0], {})
+            if not found or not self.is_backed_up(found.whose, 1 / 2):
+                c.line.extendleft(reversed(c.skipped))
+                c.skipped.clear()
+        for _ in range(32 * TRIES):
+            task = self.first(self.line_of(obstacle))
+            if not task or 2 * c.unready > self.cap - self.booked + self.unready:
+                return
+            while found := self.try_open(task, sponsor, welcome):
+                if found.cause in ("room", "sharer"):
+                    break
+                if (before := self.first(self.line_of(found))) is None or before is task:
+                    return
+                task = before
+            if found:
+                held_up = found.whose is not c and self.is_backed_up(found.whose, 1 / 2)
+                crowded = self.pinned + self.backlog > IDLE * self.cap
+                if not held_up or crowded or obstacle.cause == "turn":
+                    return
+                c.skipped.append(c.line.popleft())
+            if not self.is_clogged(c) and self.ahead_bytes + self.width() <= IDLE * self.cap:
+                return
+
+    def relieve(self, c: Campaign) -> None:
+        """While pins are many, open the tasks that free more of them than they make."""
+        for task in list(islice(c.pinning, 4 * TRIES)):
+            if 2 * self.pinned < PINS * (self.cap - self.pinned - self.backlog):
+                return
+            if not task.open:
+                c.pinning[task] = c.pinning.pop(task)
+                new = sum(self.size[file] for file in task.inputs if self.state[file] == TAPE)
+                its_part = sum(self.size[file] / self.pending[file] for file in task.inputs)
+                if its_part > new and self.try_open(task, c, {}, guest=True) == ("room", c):
+                    return

@@ -1,0 +1,119 @@
+"""The groups, campaigns, tasks and files that all rules share."""
+
+import math
+import tomllib
+from collections import Counter, defaultdict, deque
+from dataclasses import dataclass, field
+from itertools import count
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import polars as pl
+from world import Attempt, Declaration, World
+
+from scheduler.drive_state import CampaignTurns, GroupTurns
+
+HOUR, DAY = 3_600, 86_400
+IDLE = 3 / 4  # of the cap: no exception takes pins and backlogs past this
+SMALL = 1 / 8  # of the cap: a smaller campaign joins the end of the line
+MINOR = 1 / 16  # of a task's largest input, in bytes per reader: a smaller one does not lead
+TICK_S, RETRY_S, TRIES = 600, 60, 8  # housekeeping, and the bound on every search
+STRAGGLER = 3  # times the usual run time: the attempt gets a duplicate
+
+TAPE, OWED, READING, STAGED = range(4)
+
+
+@dataclass(eq=False, slots=True)
+class Group(GroupTurns):
+    share: float | None
+
+
+@dataclass(eq=False, slots=True)
+class Campaign(CampaignTurns):
+    terms: Declaration
+    group: Group
+    may_step_aside: bool
+    since: float
+    tasks: list["Task"] = field(default_factory=list)
+    line: deque["Task"] = field(default_factory=deque)  # its part of the line
+    skipped: list["Task"] = field(default_factory=list)  # taken from that, for a sick sharer
+    pinning: dict["Task", None] = field(default_factory=dict)  # unopened, with a booked input
+    ready: deque["Task"] = field(default_factory=deque)
+    claims: Counter[int] = field(default_factory=Counter)  # file -> its unfinished readers
+    pending: Counter[int] = field(default_factory=Counter)  # file -> its unopened linked readers
+    owed: dict[int, dict[int, float]] = field(default_factory=dict)  # cartridge -> debt -> gain
+    unread: int = 0  # bytes not yet booked
+    shared: int = 0  # of those, what other campaigns read too
+    held: int = 0  # bytes booked, whoever else claims them
+    pinned: int = 0  # of those, its pins, less the guests
+    unready: int = 0  # bytes of open tasks that wait for tape
+    backlog: int = 0
+    committed: int = 0
+    left: int = 0  # tasks, as are the next two
+    opened: int = 0
+    running: int = 0
+    failures: int = 0  # in a row
+    seen: float = 0  # a moving count of commits,
+    seen_s: float = 0  # their run times,
+    seen_bytes: float = 0  # and their inputs
+    probe_s: float = 0
+    slot_ticket: int = 0
+
+
+@dataclass(eq=False, slots=True)
+class Task:
+    campaign: Campaign
+    number: int
+    inputs: list[int]
+    leads: list[int]  # the first is on its home: the cartridge with most of its input
+    weight: int  # its part of its inputs, which it may share with the campaign's other tasks
+    turn: float = math.inf  # in the line; infinite at the end, where its room is promised
+    unbooked: int = 0
+    missing: int = 0
+    open: bool = False
+    done: bool = False
+    queued: bool = False
+    attempts: tuple[Attempt, ...] = ()
+
+    @property
+    def linked(self) -> bool:
+        return len(self.inputs) > 1
+
+
+class Obstacle(NamedTuple):
+    """Why a task cannot open: for lack of room, a sharer's backlog, too many pins, or its turn."""
+
+    cause: str
+    whose: Campaign
+
+
+class State(World):
+    def __init__(self, folder: Path) -> None:
+        self.rows: dict[str, int] = {}
+        self.options: dict[str, tuple[str, bool]] = {}
+        super().__init__(folder)
+        listed = tomllib.loads((folder / "scenario.toml").read_text()).get("group", [])
+        self.groups = {group["name"]: Group(group["share"]) for group in listed}
+        self.listed, self.rest = len(listed), 1 - sum(group["share"] for group in listed)
+        self.drives: int = self.library["drives"]
+        self.rate: float = self.library["drive_bytes_per_s"]
+        self.toll_s: float = 2 * (self.library["mount_s"] + self.library["unmount_s"])
+        files = len(self.size)
+        self.shelf: list[list[int]] = [[] for _ in range(self.cartridges)]  # files by position
+        self.index = [0] * files
+        for file in sorted(range(files), key=self.position.__getitem__):
+            self.index[file] = len(self.shelf[self.cartridge[file]])
+            self.shelf[self.cartridge[file]].append(file)
+        self.state = bytearray(files)
+        self.readers: dict[int, list[Task]] = defaultdict(list)
+        self.owners: dict[int, list[Campaign]] = defaultdict(list)
+        self.pending, self.leading = [0] * files, [0] * files  # unopened tasks: linked, and led
+        self.unread = self.booked = self.pinned = self.unready = self.backlog = 0
+        self.tickets = count(1)
+
+    def _load(self, folder: Path, campaign: dict[str, Any], inventory: pl.DataFrame) -> None:
+        group, aside = campaign.get("group", "production"), campaign.get("may_step_aside", False)
+        self.options[campaign["name"]] = group, aside
+        self.rows = self.rows or {name: row for row, name in enumerate(inventory["file"])}
+        names = pl.read_parquet(folder / campaign["tasks"], columns=["file"])["file"].unique()
+        super()._load(folder, campaign, inventory[[self.rows[name] for name in names]])
