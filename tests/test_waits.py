@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from carousel.waits import first
+from carousel.waits import Stopper, first
 
 
 async def stopping(name, events, gate):
@@ -39,3 +39,19 @@ async def test_a_second_cancellation_leaves_nothing_running():
     task.cancel()
     await asyncio.wait([task])
     assert task.cancelled() and {"a ended", "b ended"} <= set(events)
+
+
+async def test_a_stopper_ends_its_block_and_does_nothing_at_other_times():
+    stopper = Stopper()
+    stopper.stop()
+    async with stopper.stoppable():
+        await asyncio.sleep(0)
+    stopper.stop()
+    with pytest.raises(TimeoutError):
+        async with stopper.stoppable():
+            stopper.stop()
+            try:
+                await asyncio.Future()
+            finally:
+                stopper.stop()
+    stopper.stop()

@@ -1,7 +1,8 @@
 """Waits that leave nothing running behind them when they are cancelled."""
 
 import asyncio
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -48,3 +49,27 @@ async def first(*works: Coroutine[Any, Any, T]) -> T:
                 task.cancel()
             await asyncio.gather(*tasks, return_exceptions=True)
     return winner.result()
+
+
+class Stopper:
+    """Ends one block early, with TimeoutError.
+
+    Use it in place of `Timeout.reschedule`, which raises once the timeout's block has ended.
+    """
+
+    def __init__(self) -> None:
+        self._limit: asyncio.Timeout | None = None  # while the block runs and is not yet stopped
+
+    @asynccontextmanager
+    async def stoppable(self) -> AsyncIterator[None]:
+        async with asyncio.timeout(None) as self._limit:
+            try:
+                yield
+            finally:
+                self._limit = None
+
+    def stop(self) -> None:
+        """Stop the block if it is running. At any other time, do nothing."""
+        limit, self._limit = self._limit, None
+        if limit:
+            limit.reschedule(0)

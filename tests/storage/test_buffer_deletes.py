@@ -1,5 +1,6 @@
 """A delete that is cut short, by a crash or by the disk, never leaves a copy half gone."""
 
+import asyncio
 import errno
 import os
 import threading
@@ -7,8 +8,10 @@ import threading
 import pytest
 
 from carousel.errors import Conflict
+from carousel.eventlog import EventLog
 from carousel.protocol import storage as m
-from carousel.storage import buffer
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.storage import buffer, entry
 from tests.support.sites import make_site, until
 from tests.support.sizes import SMALL, both_sizes
 from tests.support.storage import read_of, rig_of
@@ -111,3 +114,30 @@ async def test_a_small_file_is_staged_while_a_backlog_of_deletes_waits(rig, monk
     finally:
         go.set()
     assert (await rig.barrier()).buffer_bytes == len(SMALL)
+
+
+async def test_a_delete_during_the_last_fsync_of_a_recall_removes_the_copy(tmp_path, monkeypatch):
+    syncing, deleted, told = threading.Event(), threading.Event(), []
+
+    def sync_name(_):
+        syncing.set()
+        deleted.wait()
+
+    async def pour(sink) -> int:
+        sink(b"bytes")
+        return 5
+
+    monkeypatch.setattr(entry.Arrival, "sync_name", sync_name)
+    area = buffer.Buffer(tmp_path, 100, EventLog(None, ""), told.append)
+    await area.open()
+    area.set_share(100)
+    recall = asyncio.create_task(area.receive(1, 1, 5, NO_CHECKSUM, pour))
+    await until(syncing.is_set)
+    try:
+        area.delete([1], "lost")
+    finally:
+        deleted.set()
+    with pytest.raises(Conflict, match="deleted while it arrived"):
+        await recall
+    await area.close()
+    assert (told, area.used_bytes, os.listdir(tmp_path)) == ([m.Removed([1])], 0, [])

@@ -11,6 +11,8 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
+from carousel.waits import Stopper
+
 STATISTICS = "/proc/thread-self/schedstat"  # nanoseconds run, nanoseconds queued, and turns
 FRESH_S = 0.02  # a reading is used for so long
 LEAST_EXTENSION_S = 0.005
@@ -66,7 +68,7 @@ async def timeout(seconds: float | None) -> AsyncIterator[None]:
     if seconds is None:
         yield
         return
-    loop, due_at = asyncio.get_running_loop(), now() + seconds
+    loop, due_at, limit = asyncio.get_running_loop(), now() + seconds, Stopper()
 
     timer: asyncio.TimerHandle
 
@@ -75,9 +77,9 @@ async def timeout(seconds: float | None) -> AsyncIterator[None]:
         if (left_s := due_at - now()) > LEAST_EXTENSION_S:
             timer = loop.call_later(left_s, look)
         else:
-            limit.reschedule(0)
+            limit.stop()
 
-    async with asyncio.timeout(None) as limit:
+    async with limit.stoppable():
         timer = loop.call_later(seconds, look)
         try:
             yield

@@ -326,16 +326,11 @@ class Buffer:
         self, copy: int, file: int, size: int, adler32: int, source: streams.Source
     ) -> None:
         """Stage a stream. It is served at once, and fsynced behind the drive's back."""
-        deadline = asyncio.timeout(None)
-
-        def stop() -> None:
-            if not deadline.expired():
-                deadline.reschedule(0)
-
-        if not (arrival := self.expect(copy, file, size, stop)):
+        transfer = waits.Stopper()
+        if not (arrival := self.expect(copy, file, size, transfer.stop)):
             return
         try:
-            async with deadline:
+            async with transfer.stoppable():
                 with arrival.begin(adler32) as sink:
                     got_bytes = await source(sink)
             arrival.finish(got_bytes, adler32)
