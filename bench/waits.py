@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 """Productions' end days and requests' waits (FORMAT.md): waits.py SCENARIO TRACE.
 
-A request is named GROUP-NNNN. Each list is the median, the p99 and the largest, and `others_`
-leaves out the group with the most requests. Only a trace that referee.py passes counts.
+A request is named GROUP-NNNN. Each list is the median, the p99 and the largest. `others_` leaves
+out the group with the most requests. `healthy_` leaves out each request that is broken, or has a
+pool that is down or slow, within six hours of its start.
+Only a trace that referee.py passes counts.
 """
 
 import json
@@ -53,7 +55,18 @@ def drive_days(rows):
     return visits(rows.with_columns(campaign=0))["held"].sum() / drives / 86400
 
 
-lost = sum(e["count"] * (e["to_s"] - e["from_s"]) for e in spec.get("event", [])) / drives / 86400
+def is_sick(campaign):
+    start, pools = campaign["start_s"], campaign.get("pools") or [p["name"] for p in spec["pool"]]
+    return any(
+        e["from_s"] < start + 6 * 3600 and start < e["to_s"]
+        for e in events
+        if e.get("campaign") == campaign["name"] or e.get("pool") in pools
+    )
+
+
+events = spec.get("event", [])
+outages = [e for e in events if e["kind"] == "drives_down"]
+lost = sum(e["count"] * (e["to_s"] - e["from_s"]) for e in outages) / drives / 86400
 won = pl.read_parquet(trace / "attempts.parquet").filter(col("outcome").cast(str) == "committed")
 won = won.group_by(col("campaign").cast(str)).agg(end=col("end_s").max(), done=pl.len())
 each = (
@@ -91,6 +104,8 @@ if each.filter(small).height:
     edges = np.argsort(np.r_[served["start"], served["end"]])
     top = asks["group"].mode()[0]
     others = asks.filter(col("group") != top)
+    sick = [c["name"] for c in spec["campaign"] if is_sick(c)]
+    healthy = asks.filter(~col("campaign").is_in(sick))
 
     def tails(values):
         return [round(values.quantile(q, "higher"), 1) for q in (0.5, 0.99, 1)]
@@ -105,6 +120,8 @@ if each.filter(small).height:
         "stretch": tails(asks["stretch"]),
         "others_wait_min": tails(others["wait"]),
         "others_stretch": tails(others["stretch"]),
+        "healthy_wait_min": tails(healthy["wait"]),
+        "healthy_stretch": tails(healthy["stretch"]),
         "others_unserved": others["end"].is_infinite().sum(),
     }
 print(json.dumps({k: round(v, 3) if isinstance(v, float) else v for k, v in out.items()}))
