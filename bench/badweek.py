@@ -353,7 +353,7 @@ def sky(seed):
 def biobank(seed):
     """Genomes by cohort, with their variant files in a second family. A realignment and a joint
     calling run beside users on the same pool. One group floods a pool of its own, which is down,
-    with over a buffer of requests. One request in ten has a bad release. An outbreak cannot wait."""
+    with over a buffer of requests. One request in ten has a bad release. An outbreak is urgent."""
     s = Site(seed, drives=14, rate=400 * MB, cartridge=9 * TB, cap=80 * TB)
     counts = np.clip(s.sizes(500, 60, 0.7), 10, 180).astype(int)
     block = np.repeat(np.arange(500), counts)
