@@ -1,6 +1,8 @@
 # A task builds a notebook's objects before their class has its methods
 
-**Open.** Found by a model tester, on real processes. In 0.4.0 some tasks were wrong, and since each task makes its classes anew, all are.
+**Ended** by [a new order of loading, and stand-ins](../map-order-and-stand-ins.md). The rest of this entry tells of the time before.
+
+Found by a model tester, on real processes. In 0.4.0 some tasks were wrong, and since each task makes its classes anew, all are.
 
 **How it showed.** A frozen dataclass had `return self in DEAD`. By hand 491 hits were live, and mapped all 1,000. An object's `__setstate__` was skipped, so a ratio was ten times too large.
 A `NamedTuple`, or a frozen dataclass with slots, fails with a message. It helps to read such globals in a plain function, and not in a method.

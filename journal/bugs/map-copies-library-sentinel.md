@@ -1,6 +1,8 @@
 # A mapped task gets a copy of a library's sentinel
 
-Found by a model tester, on real processes, with no control. It is open.
+**Ended** by [a new order of loading, and stand-ins](../map-order-and-stand-ins.md). The rest of this entry tells of the time before.
+
+Found by a model tester, on real processes, with no control.
 
 **How it showed.** A notebook's dataclass had a library's `UNSET = object()` as a default. In a task the library did not know it again, and the result was wrong, with no error.
 

@@ -1,6 +1,8 @@
 # A task lacked a class's override, and a submodule
 
-Found by a model tester, on real processes. **Open** for the submodule.
+**Ended** by [a new order of loading, and stand-ins](../map-order-and-stand-ins.md). The rest of this entry tells of the time before.
+
+Found by a model tester, on real processes. It stayed open for the submodule.
 
 **How it showed.** `class C(Barrel, Simulated): gain = 1` had the gain 2 of `Barrel`'s base, with no error. A submodule that only a comprehension used was not imported.
 

@@ -1,6 +1,8 @@
 # Cuts that a mapped function looks for are missing in its task
 
-**Open.** Found by a model tester, on real processes. 0.4.0 has it too.
+**Ended** by [a new order of loading, and stand-ins](../map-order-and-stand-ins.md). The rest of this entry tells of the time before.
+
+Found by a model tester, on real processes. 0.4.0 has it too.
 
 **How it showed.** `Cut.__subclasses__()` was empty, so all 1,000 events passed, and not 290. `globals().get("CUT", 0)` gave 0. There was no error.
 

@@ -1,6 +1,8 @@
 # Every task of a `map` fails if a notebook's `TypedDict` inherits another
 
-Found by a model tester, on real processes. It is open.
+**Ended** by [a new order of loading, and stand-ins](../map-order-and-stand-ins.md). The rest of this entry tells of the time before.
+
+Found by a model tester, on real processes.
 
 **How it showed.** Each task raised "cannot inherit from both a TypedDict type and a non-TypedDict base class".
 

@@ -1,6 +1,8 @@
 # Most ways to hold a query's text fail in a task
 
-**Open.** Found by a model tester, on real processes, as a gap in [another fix](map-omits-global-of-query.md).
+**Ended** by [a new order of loading, and stand-ins](../map-order-and-stand-ins.md). The rest of this entry tells of the time before.
+
+Found by a model tester, on real processes, as a gap in [another fix](map-omits-global-of-query.md).
 
 **How it showed.** `for cut in ["a > @LO", "a < @HI"]` fails with a message. So do a default argument, a table that a comprehension reads, a name with no `@`, and a class's body that reads a global.
 

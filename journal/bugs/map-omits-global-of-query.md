@@ -1,6 +1,8 @@
 # A mapped function lacked a global that only a query names
 
-Found by a model tester, on real processes. **Open** for `singledispatch`, and for a task's own `pickle.dumps` of a notebook's object.
+**Ended** by [a new order of loading, and stand-ins](../map-order-and-stand-ins.md). The rest of this entry tells of the time before.
+
+Found by a model tester, on real processes. It stayed open for `singledispatch`, and for a task's own `pickle.dumps` of a notebook's object.
 
 **How it showed.** `df.query("a > @CUT")` worked by hand, and failed in a task. A class with a `cached_property` was refused under Python 3.11.
 

@@ -1,5 +1,7 @@
 # A class that registers its subclasses saw a spare one in a map's task
 
+**Changed** by [a new order of loading](../map-order-and-stand-ins.md): a notebook's hook no longer runs again in a task.
+
 Found by a model tester, on real processes.
 
 **How it showed.** A list of factors was `[2, 3]` by hand and `[2, 3, 1]` by `map`.

@@ -3,18 +3,19 @@
 import dataclasses
 import enum
 import functools
-import io
 import pickle
 import struct
 import sys
 import textwrap
 import threading
+from types import SimpleNamespace
 from typing import Generic, NamedTuple, TypeVar
 
 import pytest
 
 from carousel.client import mapped_task
-from tests.support.expected_failures import known
+from carousel.client.mapped_task.reader import KNOWN_CLASSES
+from tests.support.notebooks import forked, judge, made_up, run_cells
 
 CUT, lock, table = 100, threading.Lock(), bytes(30_000_000)
 
@@ -23,10 +24,11 @@ CUT, lock, table = 100, threading.Lock(), bytes(30_000_000)
 def mapped(tmp_path):
     def call(function):
         (tmp_path / mapped_task.FUNCTION).write_bytes(mapped_task.pack(function))
-        callers = dict(mapped_task.KNOWN_CLASSES)
-        mapped_task._Pickler(result := io.BytesIO()).dump(mapped_task.unpack(tmp_path)())
-        mapped_task.KNOWN_CLASSES.update(callers)
-        return mapped_task.Reader(io.BytesIO(result.getvalue())).load()
+        callers = dict(KNOWN_CLASSES)
+        mapped_task.run(SimpleNamespace(sent=tmp_path, output=tmp_path, inputs=[], columns={}))
+        KNOWN_CLASSES.update(callers)
+        with open(tmp_path / mapped_task.RESULT, "rb") as file:
+            return mapped_task.Reader(file).load()
 
     return call
 
@@ -118,20 +120,21 @@ def test_a_class_may_have_a_cached_property(mapped):
     assert mapped(lambda: (run := Run()).hits is run.hits)
 
 
-@known("cloudpickle cannot send its cache")
 def test_a_function_may_dispatch_on_a_type(mapped):
     kind = functools.singledispatch(lambda _: "other")
     kind.register(int, lambda _: "int")
-    try:
-        assert mapped(lambda: kind(1)) == "int"
-    except (TypeError, pickle.PicklingError) as error:
-        raise AssertionError from error
+    assert kind(1) == "int" and mapped(lambda: (kind(1), kind(""))) == ("int", "other")
 
 
 def notebook(text):
     """Give the function `f` of these cells."""
     exec(text, names := {"__name__": "__main__"})
     return names["f"]
+
+
+def assert_right(cells, later=False):
+    verdict, details = judge(cells, later)
+    assert verdict == "right", details
 
 
 def test_a_class_has_its_attributes_in_their_order_and_those_that_it_repeats(mapped):
@@ -164,11 +167,10 @@ def test_a_dataclass_has_only_its_own_defaults(mapped):
     assert mapped(look) == look()
 
 
-@known("journal/bugs/map-drops-subclasses.md, and map-omits-global-of-listed-query.md")
 @pytest.mark.parametrize(
     "cells",
     [
-        "f = lambda: [kind.__name__ for kind in Cut.__subclasses__()]",
+        "f = lambda: ([kind.__name__ for kind in Cut.__subclasses__()], Odd, High)[0]",
         "f = lambda: globals().get('HI', 0)",
         "f = lambda: [it for name, it in globals().items() if name.isupper()]",
         "def f():\n class Local: hi = HI\n return Local.hi",
@@ -177,7 +179,7 @@ def test_a_dataclass_has_only_its_own_defaults(mapped):
         "f = lambda: eval('2 * HI')",
     ],
 )
-def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
+def test_a_function_finds_what_its_byte_code_does_not_name(cells):
     start = """
         import sys
         HI, LO = 100, 20
@@ -188,39 +190,29 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
             def query(self, text): return sys._getframe(1).f_globals[text[1:]]
         query = Frame().query
         """
-    function = notebook(textwrap.dedent(start) + cells)
-    try:
-        assert mapped(function) == function()
-    except (KeyError, NameError) as error:
-        raise AssertionError from error
+    assert_right(textwrap.dedent(start) + cells)
 
 
 @pytest.mark.parametrize(
     "cells",
     [
-        pytest.param(
-            """
-            @dataclasses.dataclass(frozen=True)
-            class Channel:
-                number: int
-                def is_dead(self): return self in DEAD, self in Channel.HOT
-            DEAD, Channel.HOT = {Channel(1)}, {Channel(2): 3}
-            f = lambda: (Channel(1).is_dead(), Channel(2).is_dead())
-            """,
-            marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
-        ),
-        pytest.param(
-            """
-            class Scale:
-                factor = 1
-                def __getstate__(self): return {"gain": 5}
-                def __setstate__(self, state): self.factor = 2 * state["gain"]
-                def relative(self): return self.factor / REFERENCE.factor
-            (REFERENCE := Scale()).factor = 10
-            f = lambda: Scale().relative()
-            """,
-            marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
-        ),
+        """
+        @dataclasses.dataclass(frozen=True)
+        class Channel:
+            number: int
+            def is_dead(self): return self in DEAD, self in Channel.HOT
+        DEAD, Channel.HOT = {Channel(1)}, {Channel(2): 3}
+        f = lambda: (Channel(1).is_dead(), Channel(2).is_dead())
+        """,
+        """
+        class Scale:
+            factor = 1
+            def __getstate__(self): return {"gain": 5}
+            def __setstate__(self, state): self.factor = 2 * state["gain"]
+            def relative(self): return self.factor / REFERENCE.factor
+        (REFERENCE := Scale()).factor = 10
+        f = lambda: Scale().relative()
+        """,
         """
         class Single:
             only = None
@@ -229,17 +221,14 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
         (ONE := Single()).gain = 2
         f = lambda: (Single() is ONE, ONE.gain)
         """,
-        pytest.param(
-            """
-            class Point(typing.NamedTuple):
-                x: int
-                y: int = 0
-                def dx(self): return self.x - ORIGIN.x
-            ORIGIN = Point(1, 2)
-            f = lambda: Point(5).dx()
-            """,
-            marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
-        ),
+        """
+        class Point(typing.NamedTuple):
+            x: int
+            y: int = 0
+            def dx(self): return self.x - ORIGIN.x
+        ORIGIN = Point(1, 2)
+        f = lambda: Point(5).dx()
+        """,
         """
         @dataclasses.dataclass
         class Part:
@@ -248,17 +237,14 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
         Kind = enum.Enum("Kind", {"MAIN": (MAIN := Part(1))})
         f = lambda: Kind.MAIN.value.is_main()
         """,
-        pytest.param(
-            """
-            @dataclasses.dataclass(frozen=True)
-            class Channel:
-                number: int
-                def is_dead(self): return self in DEAD
-            DEAD = frozenset({Channel(1)})
-            f = lambda: Channel(1).is_dead()
-            """,
-            marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
-        ),
+        """
+        @dataclasses.dataclass(frozen=True)
+        class Channel:
+            number: int
+            def is_dead(self): return self in DEAD
+        DEAD = frozenset({Channel(1)})
+        f = lambda: Channel(1).is_dead()
+        """,
         """
         class Fixed(dict): clear = None
         class Base:
@@ -285,17 +271,14 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
         class Both(Barrel, Simulated): _gain = 1
         f = lambda: Both._gain
         """,
-        pytest.param(
-            """
-            @dataclasses.dataclass(frozen=True, slots=True)
-            class Point:
-                x: int
-                def dx(self): return self.x - ORIGIN.x
-            ORIGIN = Point(1)
-            f = lambda: Point(5).dx()
-            """,
-            marks=known("journal/bugs/map-builds-objects-of-half-made-class.md"),
-        ),
+        """
+        @dataclasses.dataclass(frozen=True, slots=True)
+        class Point:
+            x: int
+            def dx(self): return self.x - ORIGIN.x
+        ORIGIN = Point(1)
+        f = lambda: Point(5).dx()
+        """,
     ],
     ids=[
         "keys",
@@ -310,12 +293,8 @@ def test_a_function_finds_what_its_byte_code_does_not_name(mapped, cells):
         "slots",
     ],
 )
-def test_what_refers_to_each_other_is_put_together_as_it_was(mapped, cells):
-    function = notebook("import collections, dataclasses, enum, typing" + textwrap.dedent(cells))
-    try:
-        assert mapped(function) == function()
-    except (TypeError, pickle.UnpicklingError) as error:
-        raise AssertionError from error
+def test_what_refers_to_each_other_is_put_together_as_it_was(cells):
+    assert_right(cells)
 
 
 @pytest.mark.parametrize(
@@ -328,8 +307,8 @@ def test_what_refers_to_each_other_is_put_together_as_it_was(mapped, cells):
         "class L(Logger): manager = Logger.manager\nf = lambda: L.manager is Logger.manager",
         "class Step:\n made = []\n def __init_subclass__(cls): Step.made.append(1)\n"
         "class Last(Step): pass\nf = lambda: (Step.made, bool(int.__subclasses__()))",
-        "def f():\n if 'table' not in globals(): globals()['table'] = bytes(10**6)\n"
-        " return len(globals()['table'])",
+        "def f():\n if 'new' not in globals(): globals()['new'] = bytes(10**6)\n"
+        " return len(globals().pop('new'))",
     ],
     ids=["subclass", "key", "body", "repeat", "hook", "cache"],
 )
@@ -349,24 +328,262 @@ def test_a_query_gets_a_global_of_any_size_that_can_be_sent():
     assert len(mapped_task.pack(function)) > 15 * 10**6
 
 
-@known("journal/bugs/map-drops-override-and-submodule.md")
 def test_a_submodule_that_only_inner_code_uses_is_sent():
-    function = notebook("import wsgiref.util\nf = lambda: lambda: wsgiref.util")
-    assert b"wsgiref.util" in mapped_task.pack(function)
+    assert_right("import wsgiref.validate\nf = lambda: (lambda: wsgiref.validate.__name__)()")
 
 
-@known("journal/bugs/map-fails-on-inherited-typeddict.md")
-def test_a_typed_dict_may_inherit_another(mapped):
-    cells = "import typing\nclass A(typing.TypedDict): x: int\nclass B(A): y: int\n"
-    try:
-        found = mapped(notebook(cells + "f = lambda: B(x=1, y=2)"))
-    except TypeError as error:
-        found = error
-    assert found == {"x": 1, "y": 2}
+def test_a_submodule_that_inner_code_only_seems_to_use_need_not_be_there():
+    assert_right("""
+        import json
+        sys.modules["json.plot"] = type(sys)("json.plot")
+        f = lambda: (json.dumps(1), lambda figure: figure.plot())[0]
+        """)
 
 
-@known("journal/bugs/map-copies-library-sentinel.md")
-def test_a_default_that_is_a_library_s_sentinel_stays_the_same_object(mapped):
-    cells = "import dataclasses, functools\n@dataclasses.dataclass\n"
-    cells += "class Mine: gain: object = functools._NOT_FOUND\n"
-    assert mapped(notebook(cells + "f = lambda: Mine().gain is functools._NOT_FOUND"))
+@pytest.mark.parametrize("first", range(0, 200, 25))
+def test_random_notebooks_give_what_they_do_by_hand(first):
+    for seed in range(first, first + 25):
+        verdict, details = judge(made_up(seed), later=bool(seed % 2))
+        assert verdict == "right", f"seed {seed}: {details}"
+
+
+SOUND = {
+    "typed dict": """
+        class A(typing.TypedDict): x: int
+        class B(A, total=False): y: int
+        f = lambda: (B(x=1, y=2), sorted(B.__required_keys__), [*B.__annotations__])
+        """,
+    "sentinel": """
+        @dataclasses.dataclass
+        class Mine: gain: object = functools._NOT_FOUND
+        f = lambda: Mine().gain is functools._NOT_FOUND
+        """,
+    "own sentinel": "UNSET = object()\nf = lambda it=UNSET: it is UNSET",
+    "own pickle": """
+        import pickle
+        class Outer:
+            @dataclasses.dataclass
+            class Inner: x: int
+        sent = Outer.Inner(1), Outer()
+        f = lambda: repr(pickle.loads(pickle.dumps(sent))[0])
+        """,
+    "own cloudpickle": """
+        import cloudpickle
+        class Base: x = 1
+        class Unsent(Base): pass
+        f = lambda: cloudpickle.loads(cloudpickle.dumps(Base)).x
+        """,
+    "main": "CUT = 5\nf = lambda: getattr(sys.modules[__name__], 'CUT', 0)",
+    "abstract": """
+        class Base(abc.ABC): pass
+        class Sent(Base): pass
+        class Unsent(Base): pass
+        def f():
+            class Own(Base): pass
+            return isinstance(1, Base), isinstance(Sent(), Base), Base.__subclasses__()[2] is Own
+        """,
+    "replaced subclass": """
+        class Base: pass
+        class Cut(Base): pass
+        class Cut(Base): x = 1
+        f = lambda: Cut in Base.__subclasses__()[-1:] and all(Base.__subclasses__())
+        """,
+    "protocol": """
+        @typing.runtime_checkable
+        class Sized(typing.Protocol):
+            def __len__(self): ...
+        class Unsent(Sized): pass
+        f = lambda: isinstance([], Sized)
+        """,
+    "object whose part reads a set of it": """
+        class Kind:
+            def dead(self): return DEAD
+        @dataclasses.dataclass(frozen=True)
+        class Channel:
+            number: int = 0
+            kind: object = None
+        DEAD = {ONE := Channel(1, Kind())}
+        f = lambda: ONE in ONE.kind.dead()
+        """,
+    "hook reads a later object": """
+        class Gain: x = 1
+        class Scale:
+            def __setstate__(self, state): self.x = GAIN.x
+        (SCALE := Scale()).x = (GAIN := Gain()).x = 5
+        f = lambda: SCALE.x
+        """,
+    "defaults within defaults": """
+        class Side(enum.Enum): LEFT = 1
+        @dataclasses.dataclass(frozen=True, slots=True)
+        class Inner: side: Side = Side.LEFT
+        @dataclasses.dataclass(frozen=True, slots=True)
+        class Outer: inner: Inner = Inner()
+        f = lambda: (Outer(), Inner()) == (Outer(Inner()), Inner(Side.LEFT))
+        """,
+    "hook takes a keyword": """
+        class Base:
+            def __init_subclass__(cls, gain): cls.gain = gain
+        class Barrel(Base, gain=2): pass
+        def f():
+            class Own(Base, gain=3): pass
+            return Barrel.gain, Own.gain
+        """,
+    "base makes members": """
+        import struct
+        class Packed(enum.Enum):
+            def __init__(self, text): self.codec = struct.Struct(text)
+        class Word(Packed): LONG = "<I"
+        f = lambda: Word.LONG.codec.size
+        """,
+    "dispatching method": """
+        class Shower:
+            @functools.singledispatchmethod
+            def kind(self, it): return "other"
+            @kind.register
+            def _(self, it: int): return "int"
+        f = lambda: (Shower().kind(1), Shower().kind(""))
+        """,
+    "pydantic": """
+        import pydantic
+        class Side(enum.Enum): LEFT = 1
+        class Base(pydantic.BaseModel): side: Side = Side.LEFT
+        class Hit(Base): size: int
+        HIT = Hit(size=1)
+        f = lambda: repr((HIT, Hit(size="2")))
+        """,
+}
+
+
+@pytest.mark.parametrize("name", SOUND)
+def test_a_sound_notebook_gives_what_it_does_by_hand(name):
+    assert_right(SOUND[name])
+
+
+RESULTS = {
+    "class data": """
+        class Tally:
+            ALL = []
+            def show(self): return self in Tally.ALL, len(Tally.ALL)
+        f = lambda: Tally.ALL.append(it := Tally()) or it
+        """,
+    "interned": """
+        class Particle:
+            MADE = {}
+            def __new__(cls, name): return cls.MADE.setdefault(name, object.__new__(cls))
+            def __init__(self, name): self.name = name
+            def __getnewargs__(self): return (self.name,)
+            def show(self): return self is Particle("muon")
+        Particle("muon")
+        f = lambda: Particle("muon")
+        """,
+    "made in the task": """
+        def f():
+            @dataclasses.dataclass(frozen=True)
+            class Channel:
+                number: int = 0
+                def show(self): return self in dead
+            dead = {Channel(1)}
+            return Channel(1)
+        """,
+}
+
+
+@pytest.mark.parametrize(
+    ("name", "later"),
+    [("class data", True), *((x, y) for x in [*RESULTS][1:] for y in (False, True))],
+)
+def test_a_result_is_whole_in_the_notebook_and_in_a_later_session(name, later):
+    assert_right(RESULTS[name], later)
+
+
+def test_a_result_leaves_the_callers_class_data_and_singleton_alone(mapped):
+    class Tally:
+        only = None
+
+        def __new__(cls):
+            cls.only = cls.only or object.__new__(cls)
+            return cls.only
+
+    def add():
+        Tally().files += 1
+        return Tally()
+
+    (mine := Tally()).files = 0
+    assert mapped(add).files == 1 and Tally.only is mine and mine.files == 0
+
+
+def test_plain_pickle_reads_a_result_and_it_has_no_stand_in(mapped, tmp_path):
+    cells = """
+        import enum, struct
+        TOKEN = "a secret"
+        class Word(enum.Enum):
+            LONG = "<I"
+            def __init__(self, text): self.codec = struct.Struct(text)
+        class Base:
+            def word(self): return Word.LONG
+        class Unsent(Base): pass
+        f = lambda: Base()
+        """
+    mapped(notebook(textwrap.dedent(cells)))
+    data = (tmp_path / mapped_task.RESULT).read_bytes()
+    assert b"mapped_task" not in data and b"TOKEN" not in data and b"Unsent" not in data
+    read = forked(lambda: KNOWN_CLASSES.clear() or pickle.loads(data).word().value)
+    assert read() == (True, "<I")
+
+
+def test_a_text_global_that_no_code_names_is_not_in_the_pickle():
+    cells = "TOKEN, KEYS, USED = 'a secret', [b'a secret'], 'a cut'\nf = lambda: USED"
+    _, packed = forked(lambda: mapped_task.pack(run_cells(cells)["f"]))()
+    assert b"a cut" in packed and b"a secret" not in packed
+
+
+UNSENT = """
+import inspect, multiprocessing
+GOOD = [1]
+class Cut: pass
+class High(Cut): pass
+def careful(_=None):
+    try: return len(globals().get("GOOD", []))
+    except Exception: return 0
+"""
+
+
+@pytest.mark.parametrize(
+    ("cells", "cause"),
+    [
+        ("f = lambda: [kind.__name__ for kind in Cut.__subclasses__()]", "subclass `High`"),
+        ("f = lambda: [x for x in Cut.__subclasses__() if issubclass(x, Cut)]", "subclass `High`"),
+        ("f = lambda: inspect.getmembers(sys.modules[__name__], inspect.isclass)", "global `"),
+        ("f = lambda: 2 * globals().get('GOOD', [])", "global `GOOD`"),
+        ("f = lambda: [globals()['GOOD']]", "global `GOOD`"),
+        ("f = lambda: 'GOOD' in globals() and len(globals()['GOOD'])", "global `GOOD`"),
+        ("f = careful", "global `GOOD`"),
+        (
+            "def f():\n with multiprocessing.get_context('fork').Pool(1) as pool:"
+            " return pool.map(careful, [1])",
+            "global `GOOD`",
+        ),
+        (
+            "class Word(enum.Enum): A = 1\nWord.A.lock = threading.Lock()\n"
+            "f = lambda: bool(getattr(Word.A, 'lock', None))",
+            "`Word.A.lock` cannot be pickled",
+        ),
+        (
+            "class Node:\n x = 0\n def __hash__(self): return self.x\n"
+            "(ONE := Node()).x = 1\nONE.near = {ONE}\nf = lambda: ONE in ONE.near",
+            "`Node` is hashed before",
+        ),
+        (
+            "class Node:\n def __setstate__(self, _): self.x = len(ALL)\n"
+            "ALL = [Node()]\nALL[0].x = 1\nf = lambda: ALL[0].x",
+            "`ALL` is read while",
+        ),
+        (
+            "import json\njson.MARK = MARK = object()\nf = lambda: MARK is json.MARK",
+            "`json:MARK`",
+        ),
+    ],
+)
+def test_what_cannot_be_copied_fails_the_task_and_is_named(cells, cause):
+    verdict, details = judge(UNSENT + cells)
+    assert verdict == "loud" and cause in details.splitlines()[-1], details

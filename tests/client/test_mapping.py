@@ -299,3 +299,38 @@ def test_a_function_gives_the_callers_other_functions_to_a_pool(client, start):
     settings = {"factor": 1}
     job = client.map(in_parallel, files=["*000.dat", "*001.dat", "*002.dat"], retries=0)
     assert job.results() == [[Hit(10), Hit(20)]] * 3
+
+
+NOTEBOOK = """
+import dataclasses, multiprocessing, sys
+from carousel.client import Client
+
+@dataclasses.dataclass(frozen=True)
+class Channel:
+    number: int
+    def is_dead(self):
+        return self in DEAD or self.number > globals().get("LAST", 0)
+
+def count_good(_):
+    try:
+        return len(globals().get("GOOD", []))
+    except Exception:
+        return 0
+
+def in_pool(work):
+    with multiprocessing.get_context(START).Pool(1) as pool:
+        return pool.map(work, [Channel(1), Channel(2)])
+
+DEAD, LAST, GOOD, START = {Channel(1)}, 5, [1], sys.argv[1]
+with Client("ann") as client:
+    for work in Channel.is_dead, count_good:
+        job = client.map(lambda _: in_pool(work), files="*000.dat", retries=0)
+        print(job.results(progress=False))
+"""
+
+
+@pytest.mark.parametrize("start", ["fork", "spawn", "forkserver"])
+def test_a_scripts_pool_has_whole_objects_and_cannot_hide_an_unsent_global(client, start, tmp_path):
+    (script := tmp_path / "script.py").write_text(NOTEBOOK)
+    ran = subprocess.run([sys.executable, script, start], capture_output=True, text=True)
+    assert ran.stdout == "[[True, False]]\n" and "the global `GOOD` was not sent" in ran.stderr

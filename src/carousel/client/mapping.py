@@ -58,7 +58,7 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
             "may_step_aside": True,  # so that a forgotten one holds nobody up
             "inputs": inputs,
             **keys,
-            "function": f"{Path(mapped_task.__file__).stem}:run",
+            "function": f"{Path(mapped_task.__file__).parent.name}:run",
             "env": env,
             "send": [
                 *_parts(function, Path(folder)),
@@ -90,9 +90,11 @@ def _parts(function: Callable[..., object], folder: Path) -> list[Path]:
     except (TypeError, pickle.PicklingError) as error:
         raise BadInput(f"the function uses something that cannot be sent: {error}") from error
     (folder / mapped_task.FUNCTION).write_bytes(packed)
-    library, caches = Path(cloudpickle.__file__).parent, shutil.ignore_patterns("__pycache__")
-    shutil.copytree(library, folder / library.name, ignore=caches)
-    return [Path(mapped_task.__file__), *folder.iterdir()]
+    for package in (Path(cloudpickle.__file__).parent, Path(mapped_task.__file__).parent):
+        shutil.copytree(
+            package, folder / package.name, ignore=shutil.ignore_patterns("__pycache__")
+        )
+    return list(folder.iterdir())
 
 
 class Mapped:

@@ -1,0 +1,84 @@
+"""The package that `Client.map` sends to the workers, beside the pickled function and cloudpickle.
+
+It runs under the task's own Python, and so imports nothing else of Tape Carousel. Python 3.9 must
+be able to import it, to say that the versions differ.
+"""
+
+import io
+import pickle
+import sys
+from importlib.machinery import ModuleSpec
+from multiprocessing.reduction import ForkingPickler
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+from .reader import KNOWN_CLASSES, Reader
+from .reducers import cannot_be_imported
+from .stand_ins import USES
+from .writer import write
+
+__all__ = ["FUNCTION", "RESULT", "Reader", "pack", "run"]
+
+FUNCTION, RESULT = "function.pickle", "result.pickle"
+PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
+_PARTS: dict[int, Any] = {}  # the sent functions and classes, by their places in the pickle
+
+
+def pack(function: Any) -> bytes:
+    write(function, packed := io.BytesIO(), is_result=False)
+    return pickle.dumps((PYTHON, packed.getvalue()), protocol=4)
+
+
+def run(task: Any) -> None:
+    """Call the function, and write its result. Using a stand-in fails the task, even if caught."""
+    host = sys.modules["__main__"]
+    try:
+        result = _load(task.sent, task.output / "stand-ins.txt")(*task.inputs, **task.columns)
+        with open(task.output / RESULT, "wb") as file:
+            write(result, file, is_result=True)
+        USES.raise_first()
+    finally:
+        sys.modules["__main__"], USES.path = host, None
+
+
+def _load(sent: Path, uses: Path) -> Any:
+    """Load the function anew, so that no task sees what an earlier one did to its globals.
+
+    The caller's `__main__` becomes this process's, where `pickle` and `inspect` look for it.
+    """
+    python, packed = pickle.loads((sent / FUNCTION).read_bytes())
+    if python != PYTHON:  # its byte code could crash this one, or mean something else
+        sys.exit(
+            f"the function comes from Python {python}, and {sys.executable} is {PYTHON}: "
+            "give `map` a `container`, or an `env` whose PATH leads to the same version"
+        )
+    USES.path = uses
+    KNOWN_CLASSES.clear()  # or it would get the last task's classes again
+    main = sys.modules["__main__"] = ModuleType("__main__")
+    main.__spec__ = ModuleSpec("__main__", None)  # or a spawned child would run the caller's script
+    function = (reader := Reader(io.BytesIO(packed))).load()
+    _share_with_children(reader.memo.copy(), sent, uses)
+    return function
+
+
+def _share_with_children(loaded: dict[int, Any], sent: Path, uses: Path) -> None:
+    """Let `multiprocessing` pass the sent functions and classes to children by their numbers.
+
+    By value, each would get globals of its own, and not those that a pool's initializer has set.
+    """
+    classes = set(map(id, KNOWN_CLASSES.values()))
+    _PARTS.clear()
+    _PARTS.update(
+        {n: it for n, it in loaded.items() if id(it) in classes or cannot_be_imported(it)}
+    )
+    calls = {id(part): (_part, (sent, uses, number)) for number, part in _PARTS.items()}
+    pickler: Any = ForkingPickler
+    pickler.reducer_override = lambda _, value: calls.get(id(value), NotImplemented)
+
+
+def _part(sent: Path, uses: Path, number: int) -> Any:
+    """Give a child process one of the sent functions or classes. A fork has them already."""
+    if not _PARTS:
+        _load(sent, uses)
+    return _PARTS[number]
