@@ -213,3 +213,9 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [waits-for-storage-nodes](waits-for-storage-nodes.md) | Which waits for storage nodes the promises force |
 | [whom-a-campaign-waits-for](whom-a-campaign-waits-for.md) | Whom a campaign waits for |
 | [seen-before-removal](seen-before-removal.md) | Nothing is removed for a delivery until its files are seen |
+
+## Towards 0.6.0
+
+| entry | about |
+| --- | --- |
+| [map-order-and-stand-ins](map-order-and-stand-ins.md) | `map` loads code before objects, and has a stand-in for all that it does not send |
