@@ -155,3 +155,24 @@ def test_only_a_setting_that_may_cure_a_task_ends_its_pause(change, runs):
     site.wait(1)
     site.command(Amend(campaign="one", settings=SettingsChange(**change)))
     assert len(site.runs) == runs
+
+
+def test_a_task_that_was_handed_back_starts_at_once_on_the_next_worker(monkeypatch):
+    """A real leader reads its clock again between `receive` and `step`."""
+    site = Site(tidy(1), pools={"grid": (1, 1)})
+    step = site.engine.step
+    monkeypatch.setattr(site.engine, "step", lambda now: step(now + 1e-6))
+    site.submit("one", each([0]), seconds=20_000, estimate_s=8 * 3_600)
+    site.until(lambda: site.runs)
+    site.wait(10)
+    (worker,) = site.nodes.workers
+    (run,) = worker.running.values()
+    a = run.attempt
+    returned = Ended(a.attempt, a.campaign, a.task, a.revision, 10, "returned")
+    worker.send(Report(ended=[returned], draining=True))
+    site.wait(1)
+    site.set_pool("grid", False)
+    site.wait(5)
+    site.set_pool("grid", True)
+    site.wait(1)
+    assert starts(site)[0] == 2

@@ -62,6 +62,7 @@ class Dispatcher:
         self._queues, self._workforce = queues, workforce
         self._nearness = Nearness(buffer)
         self._allowance = 0
+        self._workers_seen = 0  # `workers_joined`, at the last step
         self._room_of: Callable[[str], RoomLeft | None] = lambda _: None  # for outputs, by group
         self._rooms: dict[str, RoomLeft | None] = {}  # its answers since the step began
         self._crowds: defaultdict[str, Crowd] = defaultdict(Crowd)
@@ -93,7 +94,8 @@ class Dispatcher:
     def advance(self, room_of: Callable[[str], RoomLeft | None]) -> None:
         waiting, self._room_of = self._queues.waiting, room_of
         self._rooms.clear()
-        if self._workforce.last_hello_at == self._context.now:
+        if self._workers_seen != self._workforce.workers_joined:
+            self._workers_seen = self._workforce.workers_joined
             self.place_outlasting()
         if not waiting:
             return

@@ -36,7 +36,7 @@ class Workforce:
         self._context, self._queues, self._ended, self._died = context, queues, ended, died
         self.pools = {name: Pool(name) for name in context.settings.pools}
         self.hosts: dict[str, Host] = {}
-        self.last_hello_at = -math.inf
+        self.workers_joined = 0
         self.newcomers: set[str] = set()  # the hosts of the workers that have just joined
         self._quiet_since: float | None = None  # the first hello, or the last that `returned`
         self.returned = 0  # workers that an earlier leader had answered
@@ -117,7 +117,7 @@ class Workforce:
             pool.workers[worker.name] = worker
             pool.machines.setdefault(machine_of(host.name), {})[worker] = None
             pool.slots += worker.slots
-            self.last_hello_at = context.now  # one that merely changes its link brings no news
+            self.workers_joined += 1  # one that merely changes its link brings no news
             host.workers += 1
             is_new = hello.is_new or hello.connection == 1
             if is_new or context.now >= self._grace_ends_at():
