@@ -27,7 +27,7 @@ def outcome(folder, known, verb, offered, shape=SHAPE):
     table = pa.table({"file": offered}) if verb == "retire" else listing(*offered)
     pq.write_table(table, upload := folder / "upload")
     request, paths = InventoryRequest(upload="", verb=verb), [folder / it for it in "abc"]
-    return compare_inventory(archive, upload, request, shape, paths)
+    return compare_inventory(archive, upload, request, shape, paths)[0]
 
 
 SPELLINGS = [("run/a", "/run/a"), ("/run/a", "run/a"), ("//run/a", "/run/a"), ("run/a", "//run/a")]

@@ -35,7 +35,7 @@ class Cluster:
     def scan(self, *rows, library="main", vouched=False):
         found = pl.DataFrame(rows, ["file", "size", "adler32"], orient="row")
         table = inventory.of_scan(found.with_columns(modified=0, dataset=pl.lit("d")), library)
-        news, differing, *self.left_out = comparison.sift(
+        news, differing, *self.left_out, _ = comparison.sift(
             Archive.of(*self._changes), table, unplaced.Shape(self.sites), vouched
         )
         return self.offer(news, unchanged=vouched), differing["file"].to_list()

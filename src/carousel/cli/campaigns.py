@@ -143,7 +143,7 @@ def wait(
 
     Exits with 0 if every task has its output, delivered if there is a destination; 3 if only held
     tasks or refused deliveries are left, or every task has been failing for 30 s; 6 after the
-    timeout; and 7 if tasks were given up or outputs lost.
+    timeout; and 7 if tasks were given up, outputs were lost, or an input has since changed.
     """
     timeout_s = None if timeout is None else units.parse_duration(timeout)
     with common.connect(cluster) as client:

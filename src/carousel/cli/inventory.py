@@ -255,16 +255,26 @@ def outdated(
         Path | None,
         typer.Option(metavar="FILE", help="Write the tasks' names, for `redo --from-file`."),
     ] = None,
+    accept: Annotated[
+        bool,
+        typer.Option("--accept", help="Keep these outputs: end their alarm, and let `wait` pass."),
+    ] = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
-    """List the outputs that were made from a file before it was corrected or retired."""
+    """List the outputs that were made from a file before it changed or was retired."""
+    from carousel.protocol.commands import ChangeCampaign
+
     if tasks_to and not campaign:
         raise BadInput("--tasks-to needs a campaign's name")
     with common.connect(cluster) as client:
         every = [] if campaign else client.campaigns()
         names = [campaign] if campaign else [row.name for row in every if not row.redoes]
         found = {name: table for name in names if len(table := client.outdated(name))}
+        for name in found if accept else ():  # a parent comes before its steps
+            common.warn(
+                client.command(ChangeCampaign(campaign=name, verb="accept_outdated")).message
+            )
     lines = []
     for name, table in found.items():
         rows = [row.values() for row in table.slice(0, SHOWN_ROWS).to_pylist()]
@@ -277,10 +287,11 @@ def outdated(
         with files.replacing(tasks_to) as file:
             for table in found.values():
                 file.writelines(f"{task}\n".encode() for task in table["task"].unique().to_pylist())
-    if found:
+    if found and not accept:
         lines.append(
-            "To make them again: `carousel inventory outdated CAMPAIGN --tasks-to FILE`, then "
-            "`carousel redo CAMPAIGN --from-file FILE --name NEW`."
+            "To make them again, first run any `carousel inventory correct` that a scan has "
+            "printed. Then run `carousel inventory outdated CAMPAIGN --tasks-to FILE` and "
+            "`carousel redo CAMPAIGN --from-file FILE --name NEW`. To keep them, add --accept."
         )
     answer = {name: table.to_pylist() for name, table in found.items()} if as_json else None
     common.emit(answer, as_json, "\n".join(lines) or "No output came from an old content.")

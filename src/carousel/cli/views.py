@@ -277,7 +277,7 @@ def _no_forecast(now: CampaignStatus) -> str:
 def ending(now: CampaignStatus) -> str:
     text = f"{now.name} is {now.state}: {now.committed:,} of {count(now.tasks, 'task')} committed"
     states = ("held", "unreadable", "deferred", "abandoned", "superseded")
-    for state in (*states, "undelivered", "outputs_out_of_reach", "outputs_lost"):
+    for state in (*states, "undelivered", "outputs_out_of_reach", "outputs_lost", "outdated"):
         if tasks := getattr(now, state):
             text += f", {tasks:,} {state.replace('_', ' ')}"
     if now.redone and now.reads:

@@ -5,7 +5,6 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import asdict, replace
@@ -16,12 +15,11 @@ from carousel.coordinator import calls, growth, preparation, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import SIGNATURE
-from carousel.core.campaigns import corrections
+from carousel.core.campaigns.outdated import outdated_by_key
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.steps import Ints
 from carousel.core.catalog.ties import head_of
-from carousel.core.outputs import deletion
 from carousel.inputs.unplaced import Shape
 from carousel.protocol.api import InventoryOutcome, InventoryRequest
 from carousel.protocol.commands import Outcome
@@ -39,7 +37,7 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
                 stack.enter_context(leading.scratch()) for _ in ("added", "moved", "corrected")
             ]
             work = upload, request, _shape(leading), paths
-            found = await caller.awaits(
+            found, scanned = await caller.awaits(
                 leading.ask_archive(rows, preparation.compare_inventory, *work)
             )
             if request.dry_run:
@@ -49,7 +47,8 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
             await waits.in_thread(partial(leading.catalog.files.prepare, added[1]))
         if signature := SIGNATURE.get():
             signature.will_answer(found)
-        outcome = await leading.leader.ask(leading.engine.add_files, added, moved, corrected)
+        changes = added, moved, corrected, scanned
+        outcome = await leading.leader.ask(leading.engine.add_files, *changes)
     if request.verb == "retire" and not outcome.changed:
         outcome.message = "nothing to change: these files are retired already"
     return await _with_news(leading, replace(found, **asdict(outcome)))
@@ -91,7 +90,7 @@ async def _preview(leading: LeaderContext, found: InventoryOutcome, corrections:
 
 
 async def write_outdated(leading: LeaderContext, campaign: Campaign, path: Path) -> None:
-    """A row for each output and each of its inputs that has since been corrected or retired."""
+    """A row for each output and each of its inputs that has since changed or been retired."""
     catalog, head = leading.catalog, head_of(campaign)
 
     def write(keys: Ints, files: Ints) -> None:
@@ -100,12 +99,5 @@ async def write_outdated(leading: LeaderContext, campaign: Campaign, path: Path)
         pq.write_table(pa.table(names, pa.schema(dict.fromkeys(names, pa.large_string()))), path)
 
     async with leading.inventory_lock:
-        found = []
-        for member in deletion.scope(head if campaign.step else campaign).copy():
-            tasks, files = await waits.in_thread(partial(corrections.outdated, catalog, member))
-            found.append((head.versions.keys(member, tasks), files))
-        keys, files = map(np.concatenate, zip(*found, strict=True))
-        await waits.in_thread(
-            partial(write, *corrections.outdated_through(catalog, campaign, keys, files))
-        )
+        await waits.in_thread(lambda: write(*outdated_by_key(catalog, campaign)))
     await leading.leader.confirm()

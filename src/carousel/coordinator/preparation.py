@@ -15,7 +15,7 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Patterns
 from carousel.errors import NotFound, TooLarge
 from carousel.inputs import comparison, lookup, resolve, sample, selection
-from carousel.inputs.archive import Archive
+from carousel.inputs.archive import Archive, Ids
 from carousel.inputs.unplaced import Shape
 from carousel.protocol import template
 from carousel.protocol.api import MAX_DIFFERING, InventoryOutcome, InventoryRequest, Submission
@@ -27,15 +27,19 @@ from carousel.units import count as count_of
 
 def compare_inventory(
     archive: Archive, upload: Path, request: InventoryRequest, shape: Shape, paths: list[Path]
-) -> InventoryOutcome:
-    """Write each part of `inventory.Changes` that has any files. The outcome has no message yet."""
+) -> tuple[InventoryOutcome, tuple[Ids, Ids] | None]:
+    """Write each part of `inventory.Changes` that has any files.
+
+    Return the outcome, which has no message yet, and a scan's `Sifted.ids`.
+    """
+    scanned = None
     offered, found = tables.read_upload(upload), InventoryOutcome(changed=False, message="")
     if any(sites := shape.sites.values()):  # the simulated library takes a name as it stands
         has_keys = any(isinstance(site, S3Config) for site in sites)  # in which `//` is no `/`
         offered = comparison.under_known_names(archive, offered, 1 if has_keys else 2)
     if request.verb == "scan":
         sifted = comparison.sift(archive, offered, shape, request.unchanged)
-        offered, differing, found.unproven, found.namesakes, surplus = sifted
+        offered, differing, found.unproven, found.namesakes, surplus, scanned = sifted
         if surplus:
             found.notes.append(f"left out {count_of(surplus, 'file')} with two copies elsewhere")
         found.differing_count, found.differing = len(differing), differing[:MAX_DIFFERING].rows()
@@ -50,7 +54,7 @@ def compare_inventory(
     found.added, found.moved = len(changes.added), len(changes.moved)
     if request.verb != "scan" and (vague := changes.added["position"].null_count):
         found.notes.append(f"no position is known for {count_of(vague, 'new file')}")
-    return found
+    return found, scanned
 
 
 class Resolution(NamedTuple):

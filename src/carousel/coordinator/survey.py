@@ -11,6 +11,7 @@ from itertools import chain, islice
 
 from msgspec.structs import replace
 
+from carousel.core.campaigns import outdated
 from carousel.core.catalog import account
 from carousel.core.engine import Engine
 from carousel.core.scheduler import Scheduler
@@ -107,6 +108,7 @@ class Survey:
         alarms = [*status.alarm_details, *(a for its in earlier for a in its)]
         status.alarms, status.alarm_details = [], []
         status.add_alarms([*alarms, *engine.outputs.alarms(deliveries=False)])
+        status.add_alarms(engine.outdated.alarms())
         status.campaign_counts = {state: n for state, n in self.census.counts.items() if n}
         status.groups = self._with_lingering(status.groups)
         self._latest = replace(status, alarm_details=status.alarm_details.copy())
@@ -167,11 +169,15 @@ class Survey:
             row.outputs_out_of_reach = outputs.out_of_reach(campaign.id)
             row.outputs_degraded = outputs.degraded(campaign.id, doubted)
             row.outputs_unspread = outputs.unspread(campaign.id)
+            row.outdated = self._engine.outdated.count(campaign)
         account.fold(catalog, status)
         for row in status.campaigns:  # a lost output is degraded while its holder is asked again
             row.seeking = outputs.seeking() and row.outputs_degraded > 0
             if row.outputs_out_of_reach:
                 _await_outputs(row, outputs.awaited())
+            elif row.outdated and row.ended:
+                alarm = outdated.alarm(row.name, row.outdated)
+                row.why = Why(limit="owner", message=alarm.message, commands=[*alarm.commands])
 
     def _remember(self, status: Status, ids: Collection[int]) -> None:
         self.census.examined(status.campaigns)

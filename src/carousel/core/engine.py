@@ -11,6 +11,7 @@ from carousel.core.campaigns.controls import Controls, Tasks
 from carousel.core.campaigns.corrections import Corrections
 from carousel.core.campaigns.growth import Growth
 from carousel.core.campaigns.intake import Candidate, Intake
+from carousel.core.campaigns.outdated import Ids, OutdatedOutputs
 from carousel.core.campaigns.reach import Part
 from carousel.core.campaigns.redo import Redos
 from carousel.core.catalog import records as r
@@ -60,7 +61,8 @@ class Engine(Generic[S]):
         self.outputs = OutputKeeper(context)
         self._intake = Intake(context, self.scheduler)
         self._controls = Controls(context, self.scheduler, self._intake, self.outputs.deliveries)
-        self.corrections = Corrections(context, self.scheduler, self._intake)
+        self.outdated = OutdatedOutputs(context)
+        self.corrections = Corrections(context, self.scheduler, self._intake, self.outdated)
         self._growth = Growth(context, self.scheduler, self._intake)
         self.redos = Redos(context, self.scheduler, self._intake)
         context.observers += [self.scheduler.applied, self.outputs.applied]
@@ -68,6 +70,7 @@ class Engine(Generic[S]):
         self.signer, self.log_tails = self._intake.signer, LogTails(context)
         self.tokens, self.notices = Tokens(context), Notices(context, self.outputs.deliveries.owed)
         context.observers.append(lambda record, _: self.tokens.applied(record))
+        context.observers.append(lambda record, _: self.outdated.applied(record))
         self._peers: dict[Peer, None] = {}  # ordered, so that a seeded run repeats
         self._dropped: set[Peer] = set()
         self._greetings = Greetings()
@@ -140,8 +143,12 @@ class Engine(Generic[S]):
         added: tuple[str, FileBatch] | None,
         moved: tuple[str, FileBatch] | None = None,
         corrected: tuple[str, FileBatch] | None = None,
+        scanned: tuple[Ids, Ids] | None = None,
     ) -> None:
-        """Each is a blob's name and content, made by comparing with the inventory as it is now."""
+        """Each is a blob's name and content, made by comparing with the inventory as it is now.
+
+        `scanned` has the known files that differ from their entries, and those that match them.
+        """
         context = self.context
         counts = [len(change[1].size) if change else 0 for change in (added, moved)]
 
@@ -163,6 +170,8 @@ class Engine(Generic[S]):
                 if change:
                     context.catalog.attach(*change)
                     context.record(kind(now, change[0]))
+            if scanned and self.outdated.note_scan(*scanned):
+                outcome.changed = True
             if corrected:
                 self.corrections.apply(*corrected, answer)
             else:

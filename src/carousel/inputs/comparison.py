@@ -76,6 +76,7 @@ class Sifted(NamedTuple):
     unproven: int  # files that may be copies of another library's
     namesakes: int  # files that differ from another library's of their name
     surplus: int  # files whose entries have two copies elsewhere
+    ids: tuple[Ids, Ids]  # of the `differing` files, and of the known files that match
 
 
 def sift(archive: Archive, found: pa.Table, shape: Shape, vouched: bool = False) -> Sifted:
@@ -102,7 +103,10 @@ def sift(archive: Archive, found: pa.Table, shape: Shape, vouched: bool = False)
     news = pa.concat_tables([found.filter(ids == ABSENT), more])
     differing = both.filter(differs, own).select("file", "size", "adler32")
     left_out = len(alike) - len(copies), len(others.filter(differs)), len(others.filter(surplus))
-    return Sifted(news, differing, *left_out)
+    id_ = pl.lit(pl.Series("id", ids[listed]))
+    seen = both.select(id_, differs=differs, own=own).filter("own")
+    changed, same = (seen.filter(differs=it)["id"].to_numpy() for it in (True, False))
+    return Sifted(news, differing, *left_out, (changed, same))
 
 
 def placed(files: pa.Table, shape: Shape, archive: Archive | None = None) -> pa.Table:

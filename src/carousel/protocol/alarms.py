@@ -21,6 +21,7 @@ CampaignAlarmKind = Literal[
     "outputs_cramped",
     "outputs_lost",
     "outputs_not_found",
+    "outputs_outdated",
     "outputs_spared",
     "outputs_stranded",
     "delivery_failing",

@@ -194,7 +194,7 @@ class Command(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
 class ChangeCampaign(Command, frozen=True, kw_only=True):
     campaign: str
-    verb: Literal["pause", "resume", "suspend", "cancel", "close"]
+    verb: Literal["pause", "resume", "suspend", "cancel", "close", "accept_outdated"]
     leave_out: bool = False  # close it even if matching files cannot be taken in
 
 

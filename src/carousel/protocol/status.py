@@ -110,6 +110,7 @@ class CampaignStatus(View, kw_only=True):
     deadline: float | None
     why: Why
     outputs_deleted: int = 0  # of the committed, by their owner
+    outdated: int = 0  # of the committed: an input has changed since, and nobody has accepted that
     redone: int = 0  # tasks that were handed to a redo, whatever has become of them there
     redos: list[str] = []
     reads: str | None = None  # for a step: the campaign whose outputs it reads
@@ -160,7 +161,8 @@ class CampaignStatus(View, kw_only=True):
         whole = self.committed + self.superseded * bool(self.redoes) == self.tasks
         if self.reads:
             whole &= self.tasks > 0 and not (self.inputs_missing or self.state == "cancelled")
-        return "complete" if whole and not (self.outputs_lost or self.undelivered) else "incomplete"
+        whole &= not (self.outputs_lost or self.undelivered or self.outdated)
+        return "complete" if whole else "incomplete"
 
     def keep_open(self, state: CampaignState, why: Why) -> None:
         """Its tasks have ended, and something else remains."""

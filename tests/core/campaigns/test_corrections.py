@@ -5,7 +5,7 @@ import random
 import numpy as np
 import pytest
 
-from carousel.core.campaigns.corrections import outdated
+from carousel.core.campaigns.outdated import outdated
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import TaskState

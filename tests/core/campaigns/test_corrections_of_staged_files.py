@@ -5,7 +5,7 @@ import random
 import pyarrow as pa
 import pytest
 
-from carousel.core.campaigns.corrections import outdated
+from carousel.core.campaigns.outdated import outdated
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.records import TaskState
 from carousel.core.tasks.attempts import NOT_STARTED

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from carousel.core.campaigns import outdated
 from carousel.core.campaigns.intake import Intake
 from carousel.core.campaigns.revisions import revision_for
 from carousel.core.campaigns.settings import check_amendment, reconfigure
@@ -124,6 +125,9 @@ class Controls:
 
     def _change(self, command: c.Command, tasks: Tasks | None) -> _Change:
         match command:
+            case c.ChangeCampaign(verb="accept_outdated"):
+                campaign = self._catalog.campaign(command.campaign)
+                return _Change(*outdated.accept(self._context.now, self._catalog, campaign))
             case c.ChangeCampaign():
                 return self._change_campaign(self._catalog.campaign(command.campaign), command.verb)
             case c.ChangeTasks():

@@ -14,20 +14,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.campaigns.intake import Intake
+from carousel.core.campaigns.outdated import OutdatedOutputs, corrected_inputs
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
 from carousel.core.peers.shares import targets
-from carousel.core.steps import cascade, shared_files
+from carousel.core.steps import cascade
 from carousel.errors import NoRoom
 from carousel.protocol.commands import Outcome
 from carousel.units import count, size
 
 Tasks = NDArray[np.int32]
-Pairs = tuple[Tasks, NDArray[np.int32]]  # tasks, and a file for each
 
 
 class _Readers(NamedTuple):
@@ -39,7 +38,10 @@ class _Readers(NamedTuple):
 
 
 class Corrections:
-    def __init__(self, context: Context, scheduler: Scheduling, intake: Intake) -> None:
+    def __init__(
+        self, context: Context, scheduler: Scheduling, intake: Intake, outdated: OutdatedOutputs
+    ) -> None:
+        self._outdated = outdated
         self._context, self._scheduler, self._intake = context, scheduler, intake
         if any(isinstance(record, r.FilesCorrected) for record in context.catalog.site.inventory):
             context.timers.set(context.now, self._resume)
@@ -63,6 +65,9 @@ class Corrections:
             cascade.void_attempts(context, step, np.arange(step.versions.count), reason)
         context.catalog.attach(blob, batch)
         context.record(r.FilesCorrected(context.now, blob, context.next_id))
+        for reader in readers:
+            if reader.committed and not batch.retired:
+                self._outdated.mark(reader.campaign)
         waiting = set() if batch.retired else {campaign.id for campaign, _ in affected}
 
         def bound(campaign: Campaign) -> None:
@@ -82,7 +87,7 @@ class Corrections:
         catalog = self._context.catalog
         for campaign in catalog.unsealed():
             if campaign.facts.counts[TaskState.DEFERRED] and campaign.unfinished:
-                tasks, files = _corrected_inputs(catalog, campaign)
+                tasks, files = corrected_inputs(catalog, campaign)
                 # Deferring a task raises its floor, so these have not been deferred since.
                 due = campaign.attempt[tasks] <= catalog.files.corrected[files]
                 if len(tasks := tasks[due & (campaign.state[tasks] == TaskState.DEFERRED)]):
@@ -144,37 +149,6 @@ class Corrections:
 
 def _rewritten(batch: FileBatch) -> NDArray[np.int32]:
     return np.asarray(batch.ids)[batch.rewritten]
-
-
-def _corrected_inputs(catalog: Catalog, campaign: Campaign) -> Pairs:
-    touched = (catalog.files.corrected != 0)[campaign.tasks.inputs]
-    return campaign.tasks.tasks_at(touched), campaign.tasks.inputs[touched]
-
-
-def outdated(catalog: Catalog, campaign: Campaign) -> Pairs:
-    """The committed tasks that read a file before it was corrected or retired, and those files."""
-    (tasks, files), floor = _corrected_inputs(catalog, campaign), catalog.files.corrected
-    old = (campaign.state[tasks] == TaskState.COMMITTED) & (campaign.attempt[tasks] < floor[files])
-    return tasks[old], files[old]
-
-
-def outdated_through(catalog: Catalog, step: Campaign, keys: Tasks, files: Tasks) -> Pairs:
-    """The same for a step, by key. `keys` and `files` are those of its production's head."""
-    if step.step is None:
-        return keys, files
-    keys, files = outdated_through(catalog, step.step.parent, keys, files)
-    read, keys, counts = step.step.readers_of(keys)
-    found = [(keys, np.repeat(files[read], counts))]
-    if supplier := step.step.supplier:
-        copies = zip(supplier.tasks.inputs, shared_files.outdated(catalog, supplier), strict=True)
-        for file, old_copy in copies:
-            if floor := catalog.files.corrected[file]:
-                its = np.flatnonzero(old_copy | (step.attempt[step.step.row.values] < floor))
-                found.append((its.astype(np.int32), np.full(len(its), file)))
-    keys, files = map(np.concatenate, zip(*found, strict=True))
-    valid = step.versions.states(keys) == TaskState.COMMITTED
-    keys, files = np.divmod(np.unique(keys[valid].astype(np.int64) << 32 | files[valid]), 1 << 32)
-    return keys, files
 
 
 def _by_campaign(counts: dict[str, int]) -> str:

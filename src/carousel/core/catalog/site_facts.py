@@ -1,6 +1,7 @@
 """What the catalog keeps of the site as a whole."""
 
 import msgspec
+import numpy as np
 from numpy.typing import ArrayLike
 
 from carousel.core.catalog import editions, suspicion
@@ -48,6 +49,20 @@ class SiteFacts(msgspec.Struct):
     suspicions: dict[int, dict[int, suspicion.Suspicion]] = {}  # by campaign, then by task
     sequels_owed: list[str] = []  # see SequelOwed
     spells: dict[int, suspicion.Spell] = {}  # by campaign, of those whose tasks all fail
+    differing: bytes = b""  # rising ids of the files that the last scan found changed
+    outdated_roots: dict[int, None] = {}  # see OutdatedMarked; the latest last
+
+    def note_scan(self, record: r.FilesScanned) -> None:
+        self.differing = r.pack(np.union1d(r.unpack(self.differing), r.unpack(record.differing)))
+        self.forget_differing(r.unpack(record.matching))
+
+    def forget_differing(self, files: ArrayLike) -> None:
+        self.differing = r.pack(np.setdiff1d(r.unpack(self.differing), files))
+
+    def mark_outdated(self, record: r.OutdatedMarked) -> None:
+        self.outdated_roots.pop(record.root, None)
+        if record.marked:
+            self.outdated_roots[record.root] = None
 
     def owe_sequel(self, record: r.SequelOwed) -> None:
         others = [name for name in self.sequels_owed if name != record.supplier]

@@ -75,6 +75,8 @@ class Catalog:
             r.FilesAdded: self._files_changed,
             r.FilesMoved: self._files_changed,
             r.FilesCorrected: self._files_corrected,
+            r.FilesScanned: lambda record: self.site.note_scan(record),
+            r.OutdatedMarked: lambda record: self.site.mark_outdated(record),
             r.Declared: self._declared,
             r.TasksListed: self._tasks_listed,
             r.TasksAdded: self._tasks_added,
@@ -304,6 +306,7 @@ class Catalog:
         self.files.correct(batch := cast(FileBatch, self._attached.pop(record.blob)), record.floor)
         self.site.end_edition(ids := np.asarray(batch.ids), ids)
         self.site.corrected_floor = record.floor
+        self.site.forget_differing(ids[batch.rewritten])
         for campaign, tasks, files in self.reading(resized):
             state, facts = campaign.state[tasks], campaign.facts
             more_bytes = growth[resized.searchsorted(files)]

@@ -245,7 +245,14 @@ def _account(campaign: Campaign) -> list[Campaign]:
 
 def _ending(row: CampaignStatus) -> str:
     text = f"{row.name} is {row.state}: {row.committed:,} of {count(row.tasks, 'task')} committed"
-    for field in ("abandoned", "superseded", "undelivered", "outputs_lost", "inputs_missing"):
+    for field in (
+        "abandoned",
+        "superseded",
+        "undelivered",
+        "outputs_lost",
+        "inputs_missing",
+        "outdated",
+    ):
         if number := getattr(row, field):
             text += f", {number:,} {field.replace('_', ' ')}"
     return text

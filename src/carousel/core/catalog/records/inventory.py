@@ -19,6 +19,20 @@ class FilesCorrected(Record):
     floor: int
 
 
+class FilesScanned(Record):
+    """A scan has found known files to have another size or checksum, or to match their entries."""
+
+    differing: bytes  # rising ids, as is `matching`
+    matching: bytes
+
+
+class OutdatedMarked(Record):
+    """Says whether a root, or its steps, may have outputs made from a file that has changed."""
+
+    root: int
+    marked: bool
+
+
 class FilesFailing(Record):
     """All the files of a cartridge that tape keeps failing to give. It replaces the last."""
 
@@ -35,4 +49,12 @@ class CartridgeHeld(Record):
     reason: str | None  # None releases it
 
 
-AnyInventoryRecord = FilesAdded | FilesMoved | FilesCorrected | FilesFailing | CartridgeHeld
+AnyInventoryRecord = (
+    FilesAdded
+    | FilesMoved
+    | FilesCorrected
+    | FilesScanned
+    | OutdatedMarked
+    | FilesFailing
+    | CartridgeHeld
+)

@@ -1,0 +1,107 @@
+"""An input changes after a task has read it, on a live cluster."""
+
+import pytest
+
+from carousel.client import Client
+from tests.support.clusters import Shell
+from tests.support.sites import eventually
+
+CAT = ["cat", "{inputs}", ">", "all"]
+
+
+@pytest.fixture(scope="module")
+def carousel(tmp_path_factory):
+    shell = Shell(tmp_path_factory.mktemp("changed"))
+    (shell.folder / "raw").mkdir()
+    shell.init("--coordinators", 1, "--cap", "1MB", "--archive", "raw")
+    with shell.cluster() as shell.local, Client(shell.site) as shell.client:
+        yield shell
+
+
+def write(carousel, **contents):
+    """Write each file, whose name has `_` for `/`, and scan the archive."""
+    for name, text in contents.items():
+        path = carousel.folder / "raw" / name.replace("_", "/")
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(text)
+    carousel("inventory", "scan", "raw")
+
+
+def alarmed(carousel, *names):
+    alarms = carousel.client.status().alarm_details
+    return {it.subject for it in alarms if it.kind == "outputs_outdated"} & {*names}
+
+
+def test_a_file_that_grew_is_reported_for_its_reader_and_the_step_until_they_are_redone(carousel):
+    write(carousel, grew_0="half", grew_1="whole")
+    carousel("submit", carousel.campaign("read", CAT, {"datasets": ["grew"]}))
+    step = carousel.campaign("sum", CAT, {"outputs_of": "read", "group_by": "all"})
+    carousel("submit", step, "--wait")
+    other = carousel.campaign("other", CAT, {"files": ["/grew/1"]})
+    carousel("submit", other, "--wait")
+
+    def is_reported():
+        assert alarmed(carousel, "read", "sum", "other") == {"read", "sum"}
+        for name in ("read", "sum"):
+            assert "1 outdated" in carousel("wait", name, status=7)
+            assert carousel.client.outdated(name).to_pylist() == [{"task": "0", "file": "/grew/0"}]
+        carousel("wait", "other")
+
+    write(carousel, grew_0="half and half")
+    is_reported()
+    carousel.local.stop("c1")
+    carousel.local.start("c1")
+    carousel.local.wait_ready()
+    is_reported()
+    carousel("inventory", "correct", "cluster/differing.parquet", "--yes")
+    is_reported()
+
+    carousel("inventory", "outdated", "read", "--tasks-to", "old.txt")
+    carousel("redo", "read", "--from-file", "old.txt", "--name", "again", "--yes")
+    carousel("wait", "read", "sum")
+    assert not alarmed(carousel, "read", "sum")
+    carousel("outputs", "sum", "--fetch", "got")
+    assert [it.read_text() for it in carousel.folder.glob("got/*/all")] == ["half and halfwhole"]
+
+
+def test_a_task_that_commits_later_from_the_old_copy_is_reported(carousel):
+    write(carousel, late_0="half")
+    gate = carousel.folder / "gate"
+    waits = [
+        "sh",
+        "-c",
+        f'until [ -e {gate} ]; do sleep 0.1; done; cat "$0"',
+        "{input}",
+        ">",
+        "all",
+    ]
+    carousel("submit", carousel.campaign("late", waits, {"datasets": ["late"]}))
+    eventually(lambda: carousel.client.campaign("late").running)
+    write(carousel, late_0="half and half")
+    assert not alarmed(carousel, "late")
+    gate.touch()
+    carousel("wait", "late", status=7)
+
+    write(carousel, late_0="half")  # the site had shown a wrong size
+    carousel("wait", "late")
+    assert not alarmed(carousel, "late") and not carousel.json("inventory", "outdated", "late")
+
+
+def test_an_owner_may_accept_outputs_of_a_shared_file_that_changed(carousel):
+    write(carousel, kept_0="frame", dark_0="old")
+    carousel("submit", carousel.campaign("frames", CAT, {"datasets": ["kept"]}))
+    step = carousel.campaign("darkened", CAT, {"outputs_of": "frames", "shared": ["/dark/0"]})
+    carousel("submit", step, "--wait")
+    write(carousel, dark_0="newer")
+    assert alarmed(carousel, "frames", "darkened") == {"darkened"}
+    carousel("wait", "darkened", status=7)
+    carousel("inventory", "outdated", "darkened", "--accept")
+    write(carousel)  # the next scan sees the same change
+    carousel("wait", "darkened")
+    assert not alarmed(carousel, "darkened")
+
+    write(carousel, kept_0="another frame")
+    said = carousel("inventory", "outdated", "darkened", "--accept", status=2)
+    assert "carousel inventory outdated frames --accept" in said
+    carousel("inventory", "outdated", "--accept")
+    carousel("wait", "frames", "darkened")
