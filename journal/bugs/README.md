@@ -1127,3 +1127,10 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [xrootd-scan-needs-the-root-door](xrootd-scan-needs-the-root-door.md) | A scan at XRootD added nothing while `root://` was out of reach |
 | [xrootd-slow-take-up-leaks-unlisted-pins](xrootd-slow-take-up-leaks-unlisted-pins.md) | A `prepare` that XRootD began on late left pins that nothing listed |
 | [xrootd-takes-no-file-of-authorities](xrootd-takes-no-file-of-authorities.md) | XRootD refused a proxy if `authorities` was a PEM file |
+
+## Found in 0.5.0
+
+| entry | about |
+| --- | --- |
+| [changed-input-stays-done](changed-input-stays-done.md) | An input changed after a task had read it, and everything stayed `done` |
+| [handed-back-task-waits](handed-back-task-waits.md) | A task that a pilot handed back waited beside a free worker |
