@@ -16,3 +16,5 @@ The topic has just these two lines, and a trace of a failed call, at Info or abo
 
 **Cost, and what else was considered.** A stage or release runs `xrdfs` once more for each redirector. It needs a temporary file and a kernel with dnotify; without either nothing is sent, and an alarm says why.
 A pipe with `O_ASYNC` needs neither, but older kernels may signal at its close too, which would end sound calls. Undoing the limit would let a repeated release take another's pin.
+
+**Since replaced** by [a client of our own](../xrootd-client.md).

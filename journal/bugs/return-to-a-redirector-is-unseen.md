@@ -1,6 +1,8 @@
 # After a redirect, the gateway cannot always tell whether a server got a release
 
-**Open.** Found by model developers by reading, and then shown on real processes with a real XRootD manager and server.
+**Ended** by [a client of our own](../xrootd-client.md), which never goes back to a redirector. The rest of this entry describes 0.5.0.
+
+Found by model developers by reading, and then shown on real processes with a real XRootD manager and server.
 
 | fault | what the gateway takes it for | result |
 | --- | --- | --- |
@@ -21,4 +23,4 @@ So the manager's error or absence reads the same whether or not a server has had
 
 To stop the client at each line, and not kill it, was not tried: a stop need not reach the writing thread before it sends.
 
-**Tests.** `test_a_reply_is_lost_though_the_redirector_then_answers_with_an_error` and `test_a_release_waits_if_the_redirector_goes_before_any_server_has_it`, in tests/tape/test_xrootd.py, are expected to fail.
+**Tests.** `test_a_reply_is_lost_though_the_redirector_would_then_answer_with_an_error` and `test_a_release_goes_on_if_the_redirector_goes_before_any_server_has_it`, in tests/tape/test_xrootd.py.

@@ -11,3 +11,5 @@ Found by a model tester, with the real client 5.5.3. A fix in this round had cau
 **Test.** `test_a_client_whose_stat_takes_one_path_finds_links_too`, in tests/tape/test_xrootd.py.
 
 **Cost.** With such a client, a scan starts one process for each folder, and for each file that looks like another.
+
+**Since replaced** by [a client of our own](../xrootd-client.md).

@@ -10,3 +10,5 @@ A model tester showed that this lost a script that ends in `exec setsid xrdfs`, 
 **Test.** `test_a_client_that_a_script_starts_is_killed_too`, in tests/tape/test_xrootd.py.
 
 **Cost.** One more process during a stage or release. A script that starts the client as a child in a further process group, or hides the temporary folder from it, still defeats this.
+
+**Since replaced** by [a client of our own](../xrootd-client.md).

@@ -1,6 +1,8 @@
 # `xrdfs` shows the gateway's token to hosts that the gateway would refuse
 
-**Open.** A model tester showed both on real servers (`gateway-token-follows-any-xrootd-redirect`, `gateway-trusts-revoked-xrootd-server`). 0.4.0 does the first too.
+**Ended** by [a client of our own](../xrootd-client.md). The rest of this entry describes 0.5.0.
+
+A model tester showed both on real servers (`gateway-token-follows-any-xrootd-redirect`, `gateway-trusts-revoked-xrootd-server`). 0.4.0 does the first too.
 
 - `server` redirects a `prepare` to a host that `token_hosts` does not name, and the client logs in there with the token.
 - `server`'s certificate is on a revocation list in `authorities`, and the client logs in all the same.
@@ -20,4 +22,4 @@ A handshake of our own before each call was rejected unbuilt: whoever has the re
 **What would cure it.** [Deliveries](xrootd-redirect-takes-the-token.md) use XRootD's Python bindings, which hand a redirect back. The gateway could too, which would also cure [the unseen return](return-to-a-redirector-is-unseen.md).
 That replaces its client, and every such site would have to install the bindings.
 
-**Tests.** Both of tests/tape/test_xrootd_trust.py are expected to fail.
+**Tests.** tests/storage/xrootd/test_trust.py.

@@ -15,3 +15,5 @@ Found by a model tester, on real processes.
 **What that missed** (`release-through-redirector-is-repeated`). A redirected request is retried at the redirector, without that line, and no other line is logged only then.
 So these calls also get just the redirects that they need. A harmless cancel [counts those](restart-behind-redirector-repeats-release.md) at first, and after each lost reply. `test_a_redirected_release_is_not_sent_again` has one manager and two.
 The count, and the full log, have [since been replaced](busy-answer-behind-redirector-leaks-pin.md).
+
+**Since replaced** by [a client of our own](../xrootd-client.md).

@@ -28,7 +28,7 @@ PRIVATE = (
     "consensus.gateway.", "consensus.restore.", "coordinator.bounds.", "coordinator.residents.",
     "core.buffer.", "core.tasks.", "inputs.archive.", "inputs.campaign.", "inputs.cta.",
     "storage.survey.", "storage.access.", "storage.meter.", "tape.conditions.", "tape.library.",
-    "tape.rest.", "tape.xrootd.", "storage.export.xrootd_agent.",
+    "tape.rest.", "tape.xrootd.", "storage.xrootd.",
 )  # fmt: skip
 # These are only sent, unless something that is stored has them as a part.
 SENT = (

@@ -5,12 +5,11 @@ import sys
 
 # As a subreaper it inherits orphans, like the first process of a container.
 AS_INIT = """
-import asyncio, ctypes, os, sys
+import asyncio, ctypes, os
 from carousel.storage.access import programs
-from carousel.tape import tripwire
 
 assert not ctypes.CDLL(None).prctl(36, 1, 0, 0, 0)
-words = [sys.executable, tripwire.__file__, ".", "sh", "-c", "(echo > log; sleep 1000); exit"]
+words = ["sh", "-c", "(kill -KILL 0; sleep 1000); exit"]
 try:
     asyncio.run(programs.run("it", words, ".", None))
 except programs.ProgramFailed as failure:

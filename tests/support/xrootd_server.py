@@ -4,6 +4,7 @@ import base64
 import contextlib
 import datetime as dt
 import http.server
+import ipaddress
 import json
 import os
 import secrets
@@ -26,9 +27,7 @@ from carousel.consensus import die_with_parent
 from carousel.net.ports import free_port
 from tests.support.sites import eventually
 
-needs_xrootd = pytest.mark.skipif(
-    not all(map(shutil.which, ["xrootd", "xrdfs", "xrdcp"])), reason="XRootD is not installed"
-)
+needs_xrootd = pytest.mark.skipif(not shutil.which("xrootd"), reason="XRootD is not installed")
 PEM = serialization.Encoding.PEM
 WRITING = "storage.read:/ storage.create:/ storage.modify:/"
 # RFC 3820's proxyCertInfo, with the policy "inherit all".
@@ -97,9 +96,22 @@ class GridSite(contextlib.ExitStack):
         self.out.mkdir(parents=True)
         ca = _issue("Made-up CA", None, [(x509.BasicConstraints(True, None), True)])
         host = _issue(
-            "localhost", ca, [(x509.SubjectAlternativeName([x509.DNSName("localhost")]), False)]
+            "localhost",
+            ca,
+            [
+                (
+                    x509.SubjectAlternativeName(
+                        [
+                            x509.DNSName("localhost"),
+                            x509.IPAddress(ipaddress.ip_address("127.0.0.1")),
+                        ]
+                    ),
+                    False,
+                )
+            ],
         )
         self._user, self._key = _issue("helix", ca, []), rsa.generate_private_key(65537, 2048)
+        self._ca, self._host = ca, host[0]
         (folder / "ca.pem").write_bytes(ca[0].public_bytes(PEM))
         hashed = subprocess.check_output(
             ["openssl", "x509", "-noout", "-hash", "-in", folder / "ca.pem"], text=True
@@ -134,6 +146,20 @@ class GridSite(contextlib.ExitStack):
         made = _issue("1", self._user, [(PROXY, True)], life_s, list(user.subject))
         files.write_atomic(self.folder / "proxy", _pem(*made) + user.public_bytes(PEM))
         (self.folder / "proxy").chmod(0o600)
+
+    def revoke_host(self) -> None:
+        """Put the servers' certificate on a revocation list, as `fetch-crl` would."""
+        now, day = dt.datetime.now(dt.UTC), dt.timedelta(days=1)
+        entry = x509.RevokedCertificateBuilder(self._host.serial_number, now - day).build()
+        listed = x509.CertificateRevocationListBuilder(
+            self._host.issuer, now - day, now + day, [], [entry]
+        )
+        (authority,) = self.folder.glob("authorities/*.0")
+        signed = listed.sign(self._ca[1], hashes.SHA256())
+        files.write_atomic(authority.with_suffix(".r0"), signed.public_bytes(PEM))
+
+    def logins(self, port: int) -> int:
+        return (self.folder / f"{port}.log").read_text().count(" login as ")
 
     def serve_json(self, answer: Callable[[object], object]) -> str:
         """Answer each request's JSON with JSON or a status, over HTTPS. Give the server's URL."""

@@ -20,16 +20,15 @@ from carousel.config import XrootdConfig
 from carousel.consensus import die_with_parent
 from carousel.errors import BadInput
 from carousel.net.ports import free_port
+from carousel.storage.xrootd.client import Client
 from carousel.tape import scan, xrootd
 from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
 from carousel.tape.xrootd import XrootdAdapter
 from tests.support import site_jobs, xrootd_tape
-from tests.support.expected_failures import known, need
+from tests.support.expected_failures import known
 from tests.support.sites import PATIENCE_S, eventually, make_site, until
 
-pytestmark = pytest.mark.skipif(
-    not (shutil.which("xrootd") and shutil.which("xrdfs")), reason="XRootD is not installed"
-)
+pytestmark = pytest.mark.skipif(not shutil.which("xrootd"), reason="XRootD is not installed")
 # With its defaults, the plug-in takes 48 paths, cuts an answer at 2 kB and loses calls that wait.
 SETTINGS = """
 xrd.port {port}
@@ -43,8 +42,12 @@ oss.localroot {site}/disk
 xrootd.chksum adler32
 ofs.preplib libXrdOfsPrepGPI.so -admit all -maxfiles 1024 -maxreq 64 -maxresp 1m -run {site}/prepare
 """
+# Only XRootD's own library can make the second login, so those calls go through the agent.
+LOGINS = {"no login": "", "agent": "xrootd.seclib libXrdSec.so\nsec.protocol unix\n"}
+either_login = pytest.mark.parametrize("port", LOGINS.values(), ids=LOGINS, indirect=True)
 PREPARE, CANCEL = (3021).to_bytes(2), 1  # the code of that request, and one of its options
-ERROR, DENIED, SERVER_ERROR, OVERLOADED = 4003, 3010, 3012, 3024  # a kind of answer, and its codes
+ERROR, WAIT = 4003, 4005  # kinds of answer
+DENIED, SERVER_ERROR, OVERLOADED = 3010, 3012, 3024
 
 
 def config_for(port, **keys):
@@ -65,8 +68,8 @@ def site(tmp_path_factory):
 
 
 @pytest.fixture
-def port(site):
-    with serving(site, SETTINGS) as port:
+def port(site, request):
+    with serving(site, SETTINGS + getattr(request, "param", "")) as port:
         yield port
 
 
@@ -112,6 +115,7 @@ def test_the_main_job_outlasts_a_leader_and_a_gateway(tmp_path, site, port):
     )
 
 
+@either_login
 async def test_a_cancel_stops_only_its_own_files(site, port, monkeypatch):
     monkeypatch.setattr(xrootd, "TAKE_UP_S", 0)
     for name in ("stalled", "tape/raw/a", "tape/raw/b"):
@@ -134,6 +138,7 @@ async def test_a_cancel_stops_only_its_own_files(site, port, monkeypatch):
         await until(lambda: not any(site.glob("disk/raw/*")))
 
 
+@either_login
 async def test_what_the_server_would_refuse_or_misread_is_refused(site, port):
     async with contextlib.aclosing(XrootdAdapter(config_for(port), site)) as ours:
         for path, cause in [("/other/a", "is disallowed"), ("/raw/a?b", "to end at its")]:
@@ -144,9 +149,23 @@ async def test_what_the_server_would_refuse_or_misread_is_refused(site, port):
             await ours.poll("any", ["/raw/a"])
 
 
+@either_login
+@pytest.mark.parametrize("files", [40, 1_000])
+async def test_a_long_poll_is_read_whole(site, port, files):
+    paths = [f"/raw/run42 é/file{n:04}.dat" for n in range(files)]
+    (site / "disk/raw/run42 é").mkdir()
+    for path in paths[::2]:
+        (site / f"disk{path}").touch()
+    async with contextlib.aclosing(XrootdAdapter(config_for(port), site)) as ours:
+        news = await ours.poll("any", paths)
+        assert [news[it].state for it in paths] == ["on_disk", "failed"] * (files // 2)
+        # The plug-in follows a short answer with a byte of the long one.
+        assert (await ours.poll("any", paths[:1]))[paths[0]].state == "on_disk"
+
+
 async def test_a_stage_that_found_no_server_is_not_in_doubt(tmp_path):
     async with contextlib.aclosing(XrootdAdapter(config_for(free_port()), tmp_path)) as ours:
-        with pytest.raises(NotDone, match="Connection error"):
+        with pytest.raises(NotDone, match="cannot connect"):
             await ours.stage(["/raw/a"])
     with pytest.raises(BadInput, match="roots://host:port"):
         XrootdAdapter(config_for(1, server="127.0.0.1:1094"), tmp_path)
@@ -183,6 +202,7 @@ async def test_a_scan_takes_no_file_under_two_names(site, port, links, outcome):
     assert await scanned(site, port, ["run1/a", "b"], links) == outcome
 
 
+@either_login
 async def test_a_scan_takes_no_special_file(site, port):
     os.mkfifo(site / "disk/raw/pipe")
     assert await scanned(site, port, ["a"]) == (["a"], ["pipe"], 0)
@@ -216,9 +236,11 @@ async def test_a_listing_that_a_line_break_garbles_invents_no_name(site, port):
 
 
 @contextlib.asynccontextmanager
-async def breaking_once(port, sent, at=0, error=0, before=lambda: None):
+async def breaking_once(
+    port, sent, at=0, error=0, before=lambda: None, kind=ERROR, after=lambda: None
+):
     """Give the port of a relay that notes each stage or release, and hangs up at the first. It
-    may first answer that with an `error`.
+    may first answer that with an `error`, or another `kind` of answer, and await the client's end.
     """
 
     async def relay(asking, answering):
@@ -228,8 +250,9 @@ async def breaking_once(port, sent, at=0, error=0, before=lambda: None):
             if data:
                 before()
             if data and error:
-                answering.write(data[:2] + struct.pack("!HII", ERROR, 7, error) + b"no\0")
+                answering.write(data[:2] + struct.pack("!HII", kind, 7, error) + b"no\0")
                 await source.read()
+                after()
             sink.close()
 
         answers, questions = await asyncio.open_connection("127.0.0.1", port)
@@ -252,6 +275,7 @@ all.role manager\nall.manager localhost:%d\nxrootd.redirect 127.0.0.1:%d prepare
 
 
 @pytest.mark.parametrize("hops", [1, 2])
+@either_login
 async def test_a_redirected_release_is_not_sent_again(site, port, tmp_path_factory, hops):
     async with breaking_once(port, sent := []) as front, contextlib.AsyncExitStack() as stack:
         for _ in range(hops):
@@ -269,6 +293,7 @@ async def test_a_redirected_release_is_not_sent_again(site, port, tmp_path_facto
 @pytest.mark.parametrize(
     ("error", "outcome"), [(OVERLOADED, NotDone), (SERVER_ERROR, Refused), (DENIED, Refused)]
 )
+@either_login
 async def test_an_error_behind_redirectors_is_no_lost_reply(
     site, port, tmp_path_factory, hops, error, outcome
 ):
@@ -298,6 +323,7 @@ async def test_a_redirected_call_needs_no_other_request(site, port, tmp_path_fac
     assert sent == ["no break", 1]
 
 
+@either_login
 async def test_a_reply_is_lost_though_the_redirector_has_gone_too(site, port, tmp_path_factory):
     with contextlib.ExitStack() as manager:
         async with breaking_once(port, [], before=manager.close) as back:
@@ -308,8 +334,8 @@ async def test_a_reply_is_lost_though_the_redirector_has_gone_too(site, port, tm
                     await it.release("1", ["/raw/a"])
 
 
-@known("journal/bugs/return-to-a-redirector-is-unseen.md")
-async def test_a_reply_is_lost_though_the_redirector_then_answers_with_an_error(
+@either_login
+async def test_a_reply_is_lost_though_the_redirector_would_then_answer_with_an_error(
     site, port, tmp_path_factory
 ):
     asked = ["the redirector is sound until the server's link breaks"]
@@ -319,32 +345,47 @@ async def test_a_reply_is_lost_though_the_redirector_then_answers_with_an_error(
                 breaking_once(manager, asked, error=SERVER_ERROR) as front,
                 contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it,
             ):
-                with pytest.raises((Refused, ReplyLost)) as failure:
+                with pytest.raises(ReplyLost):
                     await it.release("1", ["/raw/a"])
-    need(sent == asked == [1])
-    assert failure.type is ReplyLost
+    assert (sent, asked) == ([1], [])
 
 
-@known("journal/bugs/return-to-a-redirector-is-unseen.md")
-async def test_a_release_waits_if_the_redirector_goes_before_any_server_has_it(
+@either_login
+async def test_a_release_goes_on_if_the_redirector_goes_before_any_server_has_it(
     site, port, tmp_path_factory, monkeypatch
 ):
-    async def xrdfs(self, *words, run=XrootdAdapter._xrdfs, **how):
-        if how["redirects"]:
-            manager.close()
-        return await run(self, *words, **how)
+    def next_server(*words, follow=Client._next_server):
+        manager.close()
+        return follow(*words)
 
-    monkeypatch.setattr(XrootdAdapter, "_xrdfs", xrdfs)
+    monkeypatch.setattr(Client, "_next_server", next_server)
+    (staged := site / "disk/raw/a").touch()
     with contextlib.ExitStack() as manager:
         settings = MANAGER % (free_port(), port)
         front = manager.enter_context(serving(tmp_path_factory.mktemp("m"), settings))
         async with contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it:
-            with pytest.raises((NotDone, ReplyLost)) as failure:
+            await it.release("1", ["/raw/a"])
+            await until(lambda: not staged.exists())
+            with pytest.raises(NotDone):
                 await it.release("1", ["/raw/a"])
-    assert failure.type is NotDone
+
+
+@either_login
+async def test_a_cancelled_release_hangs_up_during_a_pause_that_the_server_asks_for(site, port):
+    ended = asyncio.Event()
+    async with (
+        breaking_once(port, sent := [], error=200, kind=WAIT, after=ended.set) as front,
+        contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it,
+    ):
+        release = asyncio.create_task(it.release("1", ["/raw/a"]))
+        await until(lambda: sent)
+        release.cancel()
+        await ended.wait()
+    assert sent == [1]
 
 
 @pytest.mark.parametrize("call", ["stage", "release"])
+@either_login
 async def test_a_call_that_counts_pins_is_not_sent_again_when_its_connection_breaks(
     site, port, call
 ):
@@ -358,10 +399,10 @@ async def test_a_call_that_counts_pins_is_not_sent_again_when_its_connection_bre
 
 
 async def test_a_file_that_the_server_has_yet_to_begin_on_is_not_dropped(tmp_path, monkeypatch):
-    async def xrdfs(_, verb, *words, **how):
-        return b"1" if verb != "query prepare" else json.dumps({"responses": [file]}).encode()
+    async def call(_, verb, *words):
+        return b"1" if verb != "query" else json.dumps({"responses": [file]}).encode()
 
-    monkeypatch.setattr(XrootdAdapter, "_xrdfs", xrdfs)
+    monkeypatch.setattr(XrootdAdapter, "_call", call)
     monkeypatch.setattr("carousel.tape.xrootd.TAKE_UP_S", 0)
     async with contextlib.aclosing(XrootdAdapter(config_for(1), tmp_path)) as it:
         request = await it.stage(["/a"])
@@ -398,20 +439,13 @@ async def test_an_outage_behind_a_redirector_leaves_no_redirect_to_spare(
     assert len(sent) == 1
 
 
+@either_login
 async def test_a_word_within_a_name_does_not_make_it_a_link(site, port):
     found = await scanned(site, port, ["dark_current/a"], {"latest": "dark_current"})
     assert found == (["dark_current/a"], ["latest/a"], 0)
 
 
-async def test_a_client_whose_stat_takes_one_path_finds_links_too(site, port, monkeypatch):
-    (old := site / "old").mkdir()
-    (old / "xrdfs").write_text(
-        '#!/bin/sh\n[ "$2" = stat -a $# -gt 3 ] && echo Invalid arguments >&2 && exit 50\n'
-        f'exec {shutil.which("xrdfs")} "$@"\n'
-    )
-    (old / "xrdfs").chmod(0o755)
-    monkeypatch.setenv("PATH", str(old), prepend=os.pathsep)
-    monkeypatch.setattr(scan, "TRIES", 1)
+async def test_a_folder_with_the_name_of_one_above_it_is_no_loop(site, port):
     found = await scanned(site, port, ["b", "raw/a"], {"latest": "b", "here": "."})
     assert found == (["b", "raw/a"], ["here", "latest"], 0)
 
@@ -486,7 +520,7 @@ async def test_a_ping_fails_while_the_server_behind_a_redirector_is_away(
     settings = MANAGER % (free_port(), back := free_port())
     with serving(tmp_path_factory.mktemp("m"), settings) as front:
         async with contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it:
-            with pytest.raises(ReplyLost):
+            with pytest.raises(NotDone):
                 await it.poll("1", ["/raw/a"])
             with pytest.raises(NotDone):
                 await it.ping()
@@ -497,23 +531,3 @@ async def test_a_ping_fails_while_the_server_behind_a_redirector_is_away(
                 await it.ping()
                 (site / "prepare").write_text("#!/bin/sh\nexit 1\n")
                 await it.ping()
-
-
-@pytest.mark.parametrize("start", ["", "exec setsid", "exec timeout 600"])
-async def test_a_client_that_a_script_starts_is_killed_too(site, port, monkeypatch, start):
-    """The pipe ends only with the client."""
-    (folder := site / "wrapped").mkdir()
-    os.mkfifo(lives := folder / "lives")
-    call = f'{start} {shutil.which("xrdfs")} "$@" 3>{lives}'
-    (folder / "xrdfs").write_text(f"#!/bin/sh\n{call}\nexit\n")
-    (folder / "xrdfs").chmod(0o755)
-    monkeypatch.setenv("PATH", str(folder), prepend=os.pathsep)
-    async with (
-        breaking_once(port, sent := []) as front,
-        contextlib.aclosing(XrootdAdapter(config_for(front), site)) as it,
-    ):
-        ended = asyncio.create_task(asyncio.to_thread(lives.read_bytes))
-        with pytest.raises(ReplyLost):
-            await it.release("1", ["/raw/a"])
-        await ended
-    assert len(sent) == 1

@@ -11,10 +11,11 @@ from collections.abc import Callable, Sequence
 
 from carousel.tape import scan
 from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
-from carousel.tape.xrootd import STATS_AT_ONCE, Inode, XrootdAdapter
+from carousel.tape.xrootd import Inode, XrootdAdapter
 
 # Such a name will lead to another file one day, so it is the one to skip even if it is no link.
 MOVING_NAMES = frozenset(("latest", "current", "last", "newest", "previous"))
+NAMES_AT_ONCE = 1_024  # are asked about again if one call fails
 _STEM = re.compile("/([^/.]+)")
 
 
@@ -66,10 +67,10 @@ class Aliases:
         found: dict[str, Inode] = {}
         first = tries = 0
         while first < len(names) and not self._failure:
-            paths = {self._site.path_of(it): it for it in names[first : first + STATS_AT_ONCE]}
+            paths = {self._site.path_of(it): it for it in names[first : first + NAMES_AT_ONCE]}
             try:
                 found |= {paths[it]: its for it, its in (await self._site.inodes([*paths])).items()}
-                first, tries = first + STATS_AT_ONCE, 0
+                first, tries = first + NAMES_AT_ONCE, 0
             except (NotDone, ReplyLost, Refused) as failure:
                 if (tries := tries + 1) == scan.TRIES:
                     self._failure = failure

@@ -158,7 +158,7 @@ async def test_one_login_serves_all_files_until_the_token_changes(rig, grid):
     url = grid.add_endpoint(rig.site.folder, port)
     for n in (1, 2):
         assert arrived(await deliver(rig, url, await parcel(rig, n, FILES, OWN))) == [n]
-        assert (grid.folder / f"{port}.log").read_text().count(" login as ") == n
+        assert grid.logins(port) == n
         grid.renew_token()
 
 
@@ -424,6 +424,19 @@ async def test_a_name_with_a_space_arrives_though_a_manager_remembers_its_absenc
     answer = await deliver(rig, serve(grid, rig), await parcel(rig, 1, {"a b": SMALL}, OWN))
     need(tree(grid.out) == {"1-id/a b": SMALL})
     assert arrived(answer) == [1]
+
+
+@pytest.mark.parametrize("grid", ["roots"], indirect=True)
+def test_a_manager_that_has_yet_to_hear_of_a_move_is_told_to_look(grid, monkeypatch):
+    def call(_, verb, *paths):
+        verbs.append(verb)
+        return {"is_redirector": True}.get(verb)
+
+    verbs = []
+    monkeypatch.setattr(Xrootd, "_call", call)
+    with contextlib.closing(Xrootd(Endpoint(url=grid.url(1)), grid.folder)) as server:
+        assert server.is_redirector("") and server.move("draft", "a")
+    assert verbs[1:] == ["mv", "stat", "refresh"]
 
 
 @pytest.mark.parametrize("grid", ["roots"], indirect=True)

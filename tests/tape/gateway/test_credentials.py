@@ -179,18 +179,17 @@ async def test_a_revoked_server_is_sent_nothing(tmp_path, revoked):
     assert bool(calls) != revoked
 
 
-async def test_a_grid_client_is_given_the_same_credentials(tmp_path):
+async def test_a_grid_client_is_given_the_certificate_but_not_the_token(tmp_path):
     _, files = site_tls(make_site(tmp_path / "other"), ask_certificate=True)
     (tmp_path / "token").write_text("opaque\n")
     keys = {"certificate_file": str(files.certificate), "key_file": str(files.key)}
     ours = with_keys(tmp_path, token_file="token", authorities=str(files.authority), **keys)
-    shutil.rmtree((await ours.environment())["X509_CERT_DIR"])  # as a cleaner of /tmp would
-    found, store = await ours.environment(), crypto.X509Store()
+    shutil.rmtree(ours.environment()["X509_CERT_DIR"])  # as a cleaner of /tmp would
+    found, store = ours.environment(), crypto.X509Store()
     store.load_locations(None, found.pop("X509_CERT_DIR"))
     signed = crypto.load_certificate(crypto.FILETYPE_PEM, files.certificate.read_bytes())
     crypto.X509StoreContext(store, signed).verify_certificate()
     assert found == {
-        "BEARER_TOKEN": "opaque",
         "X509_USER_CERT": str(files.certificate),
         "X509_USER_KEY": str(files.key),
         "XrdSecGSICREATEPROXY": "0",

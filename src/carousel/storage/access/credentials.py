@@ -219,12 +219,10 @@ class Credentials:
             raise BadInput(f"the token {whence} expired {ago} ago: renew it")
         return {"Authorization": f"Bearer {token}"}
 
-    async def environment(self) -> dict[str, str]:
-        """The same for a grid client's program, in the variables that those read."""
+    def environment(self) -> dict[str, str]:
+        """Name the certificate and the authorities for XRootD's library, which gets no token."""
         self.context()
         found: dict[str, object] = {}
-        if header := (await self.headers()).get("Authorization"):
-            found["BEARER_TOKEN"] = header.removeprefix("Bearer ")
         if self._is_proxy:
             found["X509_USER_PROXY"] = self._certificate
         elif shown := self._certificate:

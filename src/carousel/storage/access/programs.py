@@ -21,9 +21,8 @@ _TETHER = (
 
 
 class ProgramFailed(Exception):
-    def __init__(self, detail: str, status: int | None = None, printed: bytes = b"") -> None:
+    def __init__(self, detail: str, status: int | None = None) -> None:
         super().__init__(detail)
-        self.printed = printed
         self.status = status  # None if it had not ended in time
 
 
@@ -63,14 +62,13 @@ async def run(
             raise ProgramFailed(f"{what} has not ended in {duration(timeout_s or 0)}") from None
         stdout.seek(0)
         stderr.seek(0)
-        printed = stdout.read()
         if not status:
-            return printed
+            return stdout.read()
         said = stderr.read().decode(errors="replace").strip("\0 \n").rpartition("\n")[2]
     if status < 0:
         await _reap(process.pid)
     outcome = "cannot start" if status in _NOT_STARTED else f"ended with status {status}"
-    raise ProgramFailed(f"{what} {outcome}: {said[-MAX_ERROR_CHARACTERS:]}", status, printed)
+    raise ProgramFailed(f"{what} {outcome}: {said[-MAX_ERROR_CHARACTERS:]}", status)
 
 
 async def _reap(group: int) -> None:

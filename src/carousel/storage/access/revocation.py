@@ -11,20 +11,29 @@ from cryptography import x509
 
 
 def enforce(context: ssl.SSLContext, folder: Path) -> None:
-    """Have asyncio's connections check this hashed folder's lists before they send anything."""
+    """Have each connection check this hashed folder's lists before it sends anything."""
 
-    class Checked(ssl.SSLObject):
+    class CheckedObject(ssl.SSLObject):  # for asyncio
         def do_handshake(self) -> None:
             super().do_handshake()
-            server = x509.load_der_x509_certificate(self.getpeercert(binary_form=True) or b"")
-            for path in _lists_by_issuer(folder, folder.stat().st_mtime_ns).get(server.issuer, ()):
-                found, number = _load(path), server.serial_number
-                if found is not None and found.get_revoked_certificate_by_serial_number(number):
-                    error = ssl.SSLCertVerificationError(f"it is revoked, as {path} says")
-                    error.verify_message = str(error.args[0])
-                    raise error
+            _refuse_revoked(self, folder)
 
-    context.sslobject_class = Checked
+    class CheckedSocket(ssl.SSLSocket):  # for threads
+        def do_handshake(self, block: bool = False) -> None:
+            super().do_handshake(block)
+            _refuse_revoked(self, folder)
+
+    context.sslobject_class, context.sslsocket_class = CheckedObject, CheckedSocket
+
+
+def _refuse_revoked(connection: ssl.SSLObject | ssl.SSLSocket, folder: Path) -> None:
+    server = x509.load_der_x509_certificate(connection.getpeercert(binary_form=True) or b"")
+    for path in _lists_by_issuer(folder, folder.stat().st_mtime_ns).get(server.issuer, ()):
+        found, number = _load(path), server.serial_number
+        if found is not None and found.get_revoked_certificate_by_serial_number(number):
+            error = ssl.SSLCertVerificationError(f"it is revoked, as {path} says")
+            error.verify_message = str(error.args[0])
+            raise error
 
 
 @functools.lru_cache(maxsize=1)

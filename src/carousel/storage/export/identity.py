@@ -17,6 +17,7 @@ from carousel.consensus.calls import procedure
 from carousel.errors import CarouselError
 from carousel.net.renewal import WARNINGS_PATH
 from carousel.storage.access.credentials import Credentials
+from carousel.storage.xrootd.calls import Login
 
 T = TypeVar("T")
 
@@ -40,8 +41,8 @@ class Identity:
 
         return _wait_for(current())
 
-    def environment(self) -> dict[str, str]:
-        return _wait_for(self._credentials.environment())
+    def for_xrootd(self) -> Login:
+        return _wait_for(Login.of(self._credentials))
 
     def warning(self) -> str | None:
         return self._credentials.warning()

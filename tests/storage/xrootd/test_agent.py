@@ -1,4 +1,4 @@
-"""The process that speaks XRootD for a storage node."""
+"""The process that makes calls through XRootD's own library."""
 
 import subprocess
 import sys
@@ -7,7 +7,7 @@ from tests.support.xrootd_server import needs_xrootd
 
 MANY_CALLS = """
 import sys
-from carousel.storage.export.xrootd_agent import _Call
+from carousel.storage.xrootd.agent import _Call
 for _ in range(min(2 * sys.getrefcount(True), 20_000)):
     _Call("root://127.0.0.1:1", None)  # it connects only when it is used
 """

@@ -1,16 +1,14 @@
-"""A process that stays logged in at one XRootD server, and makes a storage node's calls there.
+"""A process that makes calls through XRootD's own library, for logins other than a token.
 
-XRootD's client takes its credentials from the environment, so each identity needs a process. Every
-call comes on a socket of its own, which the node passes over the standard input. Once that input
-closes, the process ends with its last call.
-
-The client would log in with its token wherever it is sent. So with a token it follows no redirect,
-and the node decides whether to make the call again there.
+The library takes its credentials from the environment, so each identity needs a process. Every call
+comes on a socket of its own, which the node passes over the standard input. The process ends as
+soon as that input closes. It follows no redirect: the node decides whether to call again there.
 """
 
 import contextlib
 import ctypes
 import os
+import resource
 import socket
 import threading
 from collections import deque
@@ -19,11 +17,12 @@ from multiprocessing.connection import Connection
 from typing import Any
 
 from XRootD.client import File, FileSystem
-from XRootD.client.flags import HostTypes, MkDirFlags, OpenFlags, QueryCode, StatInfoFlags
+from XRootD.client.flags import HostTypes, MkDirFlags, OpenFlags, PrepareFlags, QueryCode
 
 READ_BYTES = 8 << 20
 WRITES_AT_ONCE = 8  # of one file, so that a far server's round trips overlap
-REDIRECTS = "FollowRedirects", "false" if "BEARER_TOKEN" in os.environ else "true"
+_STANDARD_STREAMS = 3  # their descriptors are always taken
+_REDIRECTED = 401  # a status code of the library
 
 
 class _Failed(Exception):
@@ -39,22 +38,38 @@ def _result(answer: tuple[Any, Any]) -> Any:
 
 def _hand_back_redirects(client: Any) -> None:
     """The bindings return True with no reference to it. Python 3.11 aborts when none is left."""
-    ctypes.pythonapi.Py_IncRef(ctypes.py_object(client.set_property(*REDIRECTS)))
+    ctypes.pythonapi.Py_IncRef(ctypes.py_object(client.set_property("FollowRedirects", "false")))
 
 
 class _Call:
-    """Each public method is a verb. A file's bytes go as messages that end with an empty one."""
+    """It has the verbs of `verbs.py`. A file's bytes go as messages that end with an empty one."""
 
     def __init__(self, server: str, node: Connection) -> None:
         self._server, self._node, self._files = server, node, FileSystem(server)
         _hand_back_redirects(self._files)
 
-    def stat(self, path: str) -> tuple[int, bool]:
+    def stat(self, path: str) -> tuple[int, ...]:
         found = _result(self._files.stat(path))
-        return found.size, bool(found.flags & StatInfoFlags.IS_DIR)
+        return int(found.id), found.size, found.flags, found.modtime, found.ctime
 
     def checksum(self, path: str) -> bytes:
-        return bytes(_result(self._files.query(QueryCode.CHECKSUM, path)))
+        return self.query("CHECKSUM", path)
+
+    def query(self, kind: str, *lines: str) -> bytes:
+        return bytes(_result(self._files.query(getattr(QueryCode, kind), "\n".join(lines))))
+
+    def prepare(self, kind: str, *lines: str) -> bytes:
+        """If the connection breaks, the library connects and sends again, and no setting stops it.
+        So this logs in first, and then leaves the process no descriptor for a second connection.
+        """
+        _result(self._files.ping())
+        self._node.send(("sending", None))
+        limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (_STANDARD_STREAMS, limits[1]))
+        answer = self._files.prepare(list(lines), getattr(PrepareFlags, kind))
+        if answer[0].code == _REDIRECTED:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        return bytes(_result(answer) or b"")
 
     def ls(self, path: str) -> list[str]:
         return [it.name for it in _result(self._files.dirlist(path))]
@@ -112,11 +127,10 @@ def _serve(node: Connection) -> None:
 
 
 def main() -> None:
-    with socket.socket(fileno=0) as calls:
-        while sockets := socket.recv_fds(calls, 1, 1)[1]:
-            threading.Thread(target=_serve, args=[Connection(sockets[0])]).start()
-    for call in threading.enumerate()[1:]:  # past this point, Python starts no more threads
-        call.join()
+    calls = socket.socket(fileno=0)
+    while sockets := socket.recv_fds(calls, 1, 1)[1]:
+        threading.Thread(target=_serve, args=[Connection(sockets[0])]).start()
+    os._exit(0)  # a request that the server has put off must not be sent once the node has gone
 
 
 if __name__ == "__main__":
