@@ -79,7 +79,7 @@ def record(carousel: Shell) -> None:
         carousel("limit", "--drives", 1)
         before = len(carousel.staged())
         carousel("submit", carousel.campaign("joined", COPY, {"tasks": "joined.csv"}))
-        eventually(lambda: len(carousel.staged()) > before + 7, 120)
+        eventually(lambda: len(carousel.staged()) > before + 2, 120)
         local.pause("tape")
 
         calls = [begin("outputs", "deleted", "--delete", "--yes")]

@@ -82,6 +82,9 @@ def write_files(folder: Path, count: int, most_bytes: int, seed: int = 1) -> dic
 
 
 def move_to_free_ports(carousel: Shell) -> None:
+    """Move a stored cluster. Its nodes no longer run elsewhere, so their marks of use go."""
+    for mark in carousel.site.folder.glob("data/*/in-use"):
+        mark.unlink()
     cluster, port = carousel.site.cluster, ports.free_port
     coordinators = [
         replace(node, port=port(), etcd_client_port=port(), etcd_peer_port=port())
