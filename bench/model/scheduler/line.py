@@ -25,7 +25,8 @@ class Line(State):
         self.redraw_s = 0.0
 
     def arrived(self, declaration: Declaration) -> None:
-        group, aside = self.options[declaration.name]
+        options = self.options[declaration.name]
+        group, aside = options.get("group", "production"), options.get("may_step_aside", False)
         c = Campaign(declaration, self.groups.setdefault(group, Group(None)), aside, self.now)
         c.tasks = self.describe(c)
         c.line = deque(task for task in c.tasks if task.linked)

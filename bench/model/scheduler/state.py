@@ -8,7 +8,6 @@ from itertools import count
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import polars as pl
 from world import Attempt, Declaration, World
 
 from scheduler.drive_state import CampaignTurns, GroupTurns
@@ -89,10 +88,10 @@ class Obstacle(NamedTuple):
 
 class State(World):
     def __init__(self, folder: Path) -> None:
-        self.rows: dict[str, int] = {}
-        self.options: dict[str, tuple[str, bool]] = {}
         super().__init__(folder)
-        listed = tomllib.loads((folder / "scenario.toml").read_text()).get("group", [])
+        spec = tomllib.loads((folder / "scenario.toml").read_text())
+        self.options: dict[str, dict[str, Any]] = {c["name"]: c for c in spec["campaign"]}
+        listed = spec.get("group", [])
         self.groups = {group["name"]: Group(group["share"]) for group in listed}
         self.listed, self.rest = len(listed), 1 - sum(group["share"] for group in listed)
         self.drives: int = self.library["drives"]
@@ -110,10 +109,3 @@ class State(World):
         self.pending, self.leading = [0] * files, [0] * files  # unopened tasks: linked, and led
         self.unread = self.booked = self.pinned = self.unready = self.backlog = 0
         self.tickets = count(1)
-
-    def _load(self, folder: Path, campaign: dict[str, Any], inventory: pl.DataFrame) -> None:
-        group, aside = campaign.get("group", "production"), campaign.get("may_step_aside", False)
-        self.options[campaign["name"]] = group, aside
-        self.rows = self.rows or {name: row for row, name in enumerate(inventory["file"])}
-        names = pl.read_parquet(folder / campaign["tasks"], columns=["file"])["file"].unique()
-        super()._load(folder, campaign, inventory[[self.rows[name] for name in names]])
