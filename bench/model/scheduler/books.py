@@ -58,6 +58,7 @@ class Books(State):
                     self.owe(file, c, task.weight / task.missing)
                 if file in task.leads:
                     self.fronts.add(file)
+        self.count_stalled(task.campaign)
 
     def book(self, file: int, sponsor: Campaign, in_turn: bool, guest: bool) -> None:
         size, owners, cartridge = self.size[file], self.owners[file], self.cartridge[file]

@@ -29,6 +29,7 @@ class Line(State):
         group, aside = options.get("group", "production"), options.get("may_step_aside", False)
         c = Campaign(declaration, self.groups.setdefault(group, Group(None)), aside, self.now)
         c.tasks = self.describe(c)
+        c.volume = sum(task.weight for task in c.tasks)
         c.line = deque(task for task in c.tasks if task.linked)
         if not self.admit(c):
             self.entrance.append(c)

@@ -6,10 +6,20 @@ from pathlib import Path
 
 from scheduler.state import IDLE, SMALL, TAPE, TRIES, Campaign, Obstacle, State, Task
 
-BACKLOG = 1 / 2  # of the working room: what one campaign may have waiting for slots
+BACKLOG = 1 / 3  # of the working room: what one campaign may have waiting for slots
 WINDOW = 16  # times the free room: what one campaign may hold
 CAUTION = 4  # bytes to commit, for each in the others' backlogs, to earn the free room once
 PINS = 1 / 3  # of the room that pins and backlogs leave: the pins that a sweep may make
+REQUEST = 1 / 3
+CEILING = 7 / 8
+TOP = 15 / 16
+PINNED = 3 / 4
+GROUP = 1 / 4
+WAITING = 1 / 2
+SHARERS = 0
+START = 1 / 2
+EARLY = 1 / 8
+FITS = 3 / 4
 
 
 class Room(State):
@@ -21,14 +31,44 @@ class Room(State):
     def is_small(self, c: Campaign) -> bool:
         return c.unread < SMALL * self.cap
 
+    def is_request(self, c: Campaign) -> bool:
+        return c.volume < REQUEST * self.cap
+
+    def room_for(self, c: Campaign) -> float:
+        """Returns the bytes that the campaign could still book."""
+        free = self.cap - self.booked
+        if self.is_request(c):
+            return free
+        return max(0, min(free, WAITING * self.cap - self.waiting(c)))
+
+    def waiting(self, c: Campaign) -> int:
+        return c.unready + c.backlog
+        return c.held - c.working
+
+    def may_pin(self, file: int) -> bool:
+        """Returns whether a drive may read the file in passing, for tasks that are not open."""
+        size = self.size[file]
+        return (
+            self.pinned + size <= EARLY * self.cap
+            and max(self.booked, self.ahead_bytes + self.width()) + size <= IDLE * self.cap
+        )
+
     def is_backed_up(self, c: Campaign, part: float) -> bool:
         room = min(self.cap - self.booked + self.unready, self.cap - self.pinned - self.backlog)
-        earned = BACKLOG * min(1, SMALL + c.committed / self.cap)
+        if self.is_request(c) and not self.is_stalled(c):
+            return c.backlog > part * room
+        if self.is_request(c):
+            return c.group.stalled > part * GROUP * room
+        earned = BACKLOG * min(1, START + c.committed / self.cap)
+        if SHARERS and c.opened and self.waiting(c) > WAITING * self.cap * SHARERS:
+            return True
         return c.backlog > max(0, part * earned * room)
 
     def is_full(self, c: Campaign, free: int, part: float) -> bool:
+        if self.is_request(c):
+            return self.is_backed_up(c, part)
         earned = (free / 2 + c.committed) / (CAUTION * (self.backlog - c.backlog) + 1)
-        over = c.held - c.pinned > min(WINDOW, earned) * free
+        over = c.held - c.pinned > min(WINDOW, earned) * free or not self.room_for(c)
         return c.opened > 0 and (over or self.is_backed_up(c, part))
 
     def is_clogged(self, c: Campaign) -> bool:
@@ -36,8 +76,12 @@ class Room(State):
 
     def fits(self, c: Campaign, other: Campaign) -> bool:
         """Whether all that `c` could ever leave on disk for `other` has room."""
-        idle = self.pinned + self.backlog + min(c.shared, other.shared)
-        return c is not other and idle <= IDLE * self.cap
+        left, ceiling = min(c.shared, other.shared), FITS
+        if self.is_request(c) and not self.is_stalled(c):
+            ceiling = TOP if self.weight(c) > self.weight(other) else CEILING
+            if other in self.linked and self.pinned + left > PINNED * self.cap:
+                return False
+        return c is not other and self.pinned + self.backlog + left <= ceiling * self.cap
 
     def obstacle(self, task: Task, welcome: dict[Campaign, bool]) -> Obstacle | None:
         c, size, free = task.campaign, self.size, self.cap - self.booked
@@ -64,7 +108,7 @@ class Room(State):
                     if other.may_step_aside:
                         self.in_the_way[other] = None
                     return Obstacle("sharer", other)
-            guest = other is not c and self.is_small(c)
+            guest = other is not c and self.is_request(c)
             if pins[other] > 0 and not is_head and (guest or self.is_clogged(other)):
                 first = self.first(other.line)
                 if not first or task is not self.first(c.line) or task.turn > first.turn:
@@ -79,7 +123,7 @@ class Room(State):
     ) -> Obstacle | None:
         if not (obstacle := self.obstacle(task, welcome)):
             in_turn = task is self.first(self.line)
-            self.mark_open(task, sponsor, in_turn, guest or self.is_small(sponsor))
+            self.mark_open(task, sponsor, in_turn, guest or self.is_request(sponsor))
             if self.starved and self.starved[0] is task.campaign:
                 self.starved = None
         return obstacle
@@ -97,12 +141,12 @@ class Room(State):
                 c.skipped.clear()
         for _ in range(32 * TRIES):
             task = self.first(self.line_of(obstacle))
-            if not task or 2 * c.unready > self.cap - self.booked + self.unready:
+            if not task or c.unready > self.room_for(c) + self.unready - c.unready:
                 return
             while found := self.try_open(task, sponsor, welcome):
                 if found.cause in ("room", "sharer"):
                     break
-                if (before := self.first(self.line_of(found))) is None or before is task:
+                if (before := self.first(self.line_of(found))) is None or before.turn >= task.turn:
                     return
                 task = before
             if found:

@@ -30,6 +30,11 @@ class Slots(State):
     def is_stalled(self, c: Campaign) -> bool:
         return c.failures >= BREAKER or not any(map(self.pool_is_up, c.terms.pools))
 
+    def count_stalled(self, c: Campaign) -> None:
+        held = c.held if self.is_request(c) and self.is_stalled(c) else 0
+        c.group.stalled += held - c.counted
+        c.counted = held
+
     def make_ready(self, task: Task, first: bool = False) -> None:
         c, task.queued = task.campaign, True
         (c.ready.appendleft if first else c.ready.append)(task)
@@ -48,6 +53,7 @@ class Slots(State):
     def ask_for_slot(self, c: Campaign) -> None:
         """A free slot goes to the campaign that runs fewest tasks for its priority."""
         c.slot_ticket = next(self.tickets)
+        self.count_stalled(c)
         if c.ready and (c.failures < BREAKER or self.now >= c.probe_s):
             entry = c.running / self.weight(c), c.slot_ticket, c
             for pool in c.terms.pools:

@@ -25,6 +25,7 @@ TAPE, OWED, READING, STAGED = range(4)
 @dataclass(eq=False, slots=True)
 class Group(GroupTurns):
     share: float | None
+    stalled: int = 0  # the bytes that its stalled requests hold
 
 
 @dataclass(eq=False, slots=True)
@@ -47,6 +48,8 @@ class Campaign(CampaignTurns):
     pinned: int = 0  # of those, its pins, less the guests
     unready: int = 0  # bytes of open tasks that wait for tape
     backlog: int = 0
+    volume: int = 0  # bytes of all its inputs
+    counted: int = 0  # its part of its group's stalled bytes
     committed: int = 0
     left: int = 0  # tasks, as are the next two
     opened: int = 0
