@@ -23,9 +23,9 @@ from carousel.net.ports import free_port
 from carousel.storage.xrootd.client import Client
 from carousel.tape import scan, xrootd
 from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
+from carousel.tape.gateway.door import Door
 from carousel.tape.xrootd import XrootdAdapter
 from tests.support import site_jobs, xrootd_tape
-from tests.support.expected_failures import known
 from tests.support.sites import PATIENCE_S, eventually, make_site, until
 
 pytestmark = pytest.mark.skipif(not shutil.which("xrootd"), reason="XRootD is not installed")
@@ -477,14 +477,34 @@ def at_each(monkeypatch, method: str, action) -> None:
     monkeypatch.setattr(XrootdAdapter, method, {"listing": listing, "inodes": inodes}[method])
 
 
-@pytest.mark.parametrize(("link", "target"), [("latest", "run1"), ("current", "run1/a")])
-async def test_a_file_that_grows_during_a_scan_is_taken_once(site, port, monkeypatch, link, target):
-    def grow():
-        with (site / "disk/raw/run1/a").open("a") as file:
-            file.write("more")
+def grow(site, name="run1/a") -> None:
+    with (site / "disk/raw" / name).open("a") as file:
+        file.write("more")
 
-    at_each(monkeypatch, "listing", grow)
-    at_each(monkeypatch, "inodes", grow)
+
+through_a_link = pytest.mark.parametrize(
+    ("link", "target"), [("latest", "run1"), ("current", "run1/a")]
+)
+
+
+@through_a_link
+async def test_a_file_that_grows_during_a_scan_waits_for_a_later_scan(
+    site, port, monkeypatch, link, target
+):
+    at_each(monkeypatch, "listing", lambda: grow(site))
+    found, skipped, doubts = await scanned(site, port, ["run1/a", "b"], {link: target})
+    assert (found, len(skipped), doubts) == (["b"], 2, 0)
+    monkeypatch.undo()
+    shutil.rmtree(site / "cluster")
+    assert (await scanned(site, port, []))[0] == ["b", "run1/a"]
+
+
+@through_a_link
+async def test_a_file_that_grows_after_the_listings_is_taken_once(
+    site, port, monkeypatch, link, target
+):
+    at_each(monkeypatch, "inodes", lambda: grow(site))
+    monkeypatch.setattr(XrootdAdapter, "listing", Door.listing)  # it asks for no folder's inode
     found, skipped, doubts = await scanned(site, port, ["run1/a"], {link: target})
     assert (found, len(skipped), doubts) == (["run1/a"], 1, 0)
 
@@ -499,18 +519,39 @@ async def test_unlike_files_of_two_servers_with_one_inode_number_are_both_taken(
     assert await scanned(site, port, ["a", "b"]) == (["a", "b"], [], 0)
 
 
-@known("journal/bugs/scan-adds-growing-file-twice-behind-link.md")
-async def test_a_file_that_arrives_during_a_scan_is_not_taken_through_a_link(
-    site, port, monkeypatch
+@pytest.mark.parametrize("folder", ["a1", "z1"], ids=["before its link", "after its link"])
+@pytest.mark.parametrize("moment", range(2, 7))
+@pytest.mark.parametrize("name", ["new", "a"], ids=["arrives", "changes"])
+async def test_a_file_that_is_written_during_a_scan_is_not_taken_through_a_link(
+    site, port, monkeypatch, folder, moment, name
 ):
-    def arrive():
-        if next(listings) == 3:  # after the top and its first folder
-            (site / "disk/raw/a1/new").write_text("1")
+    """A listing is of three folders. The file keeps an old time, as `rsync` would leave it."""
+
+    def write():
+        if next(listings) == moment:
+            grow(site, f"{folder}/{name}")
+            os.utime(site / "disk/raw" / folder / name, (1_600_000_000,) * 2)
 
     listings = itertools.count(1)
-    at_each(monkeypatch, "listing", arrive)
-    found, *_ = await scanned(site, port, ["a1/a"], {"latest": "a1"})
-    assert "latest/new" not in found
+    at_each(monkeypatch, "listing", write)
+    found, _, doubts = await scanned(site, port, [f"{folder}/a", f"{folder}/b"], {"latest": folder})
+    assert {f"{folder}/b"} <= set(found) <= {f"{folder}/{it}" for it in ("a", "b", name)}
+    assert not doubts
+
+
+async def test_a_folder_that_one_listing_misses_is_not_taken_through_its_link(
+    site, port, monkeypatch
+):
+    async def listing(self, path, rest, ask=XrootdAdapter.listing):
+        if path == "/raw/run1/" and next(tries) == 1:
+            raise Refused("closed")
+        async for page in ask(self, path, rest):
+            yield page
+
+    tries = itertools.count()
+    monkeypatch.setattr(XrootdAdapter, "listing", listing)
+    found = await scanned(site, port, ["run1/a", "b"], {"latest": "run1"})
+    assert found == (["b"], ["latest/a", "run1/", "run1/a"], 1)
 
 
 async def test_a_ping_fails_while_the_server_behind_a_redirector_is_away(

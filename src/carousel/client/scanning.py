@@ -3,22 +3,20 @@
 import asyncio
 import contextlib
 import tempfile
-import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from itertools import pairwise
 from pathlib import Path
 
-import numpy as np
 import polars as pl
 import pyarrow as pa
 
 from carousel.client import exports
+from carousel.client.relisting import Listings
 from carousel.config import Site, XrootdConfig
 from carousel.inputs import inventory, values
 from carousel.inputs.source import Source
 from carousel.protocol.api import MAX_DIFFERING, InventoryOutcome, Scanned
 from carousel.tape import scan
-from carousel.tape.aliases import Aliases
 from carousel.tape.gateway.adapter import Entry
 from carousel.tape.xrootd import XrootdAdapter
 from carousel.units import count
@@ -27,7 +25,6 @@ RUN_FILES = 2**17  # are held in memory before they are written
 PART_FILES = 2**20  # go to the leader at once, roughly
 SAMPLES_PER_RUN = 128  # of its keys, from which the parts' bounds are chosen
 MAX_SKIPS_NAMED = 1_000
-FRESH_S = 600  # a file changed since so long before a scan began may still be written
 _SERIAL_BITS = 31  # a key is a file's time, and then its number in the scan
 _COLUMNS = {"file": pl.String, "size": pl.Int64, "modified": pl.Int64, "adler32": pl.Int64}
 
@@ -40,8 +37,8 @@ class Haul:
         self._held: list[Entry] = []
         self._runs: list[Path] = []
         self._samples: list[int] = []
-        self.files, self.began_s = 0, time.time()
-        self.struck: list[str] = []  # names that are left out after all
+        self.files = 0
+        self._struck = pl.Series(dtype=pl.String).implode()  # names that are left out after all
 
     def add(self, files: list[Entry]) -> None:
         self._held += files
@@ -62,14 +59,26 @@ class Haul:
     def rows(self) -> pl.LazyFrame:
         if self._held or not self._runs:
             self._spill()
-        struck = pl.Series(self.struck, dtype=pl.String).implode()
-        return pl.scan_parquet(self._runs, glob=False).filter(~pl.col("file").is_in(struck))
+        return pl.scan_parquet(self._runs, glob=False).filter(~pl.col("file").is_in(self._struck))
 
-    def parts(self, whole_seconds: bool = False) -> Iterator[pl.DataFrame]:
-        """With `whole_seconds`, files of one time are in one part, however many they are."""
-        rows, each = self.rows(), PART_FILES * SAMPLES_PER_RUN // RUN_FILES
-        bounds, bits = np.sort(np.array(self._samples, np.int64)), _SERIAL_BITS * whole_seconds
-        for low, high in pairwise([*np.unique(bounds[::each] >> bits << bits).tolist(), 2**63 - 1]):
+    def strike(self, names: Iterable[str]) -> int:
+        """Leave these names out, and return how many of them were listed. Call it only once."""
+        struck = pl.Series(list(names), dtype=pl.String).implode()
+        found = self.rows().filter(pl.col("file").is_in(struck)).select(pl.col("file").n_unique())
+        self._struck = struck
+        return int(found.collect(engine="streaming").item())
+
+    def bounds_s(self) -> list[int]:
+        """Give the times at which parts begin, if files of one time must be in one part."""
+        return sorted({key >> _SERIAL_BITS for key in self._bounds()})
+
+    def _bounds(self) -> list[int]:
+        each = PART_FILES * SAMPLES_PER_RUN // RUN_FILES
+        return sorted(self._samples)[::each]
+
+    def parts(self) -> Iterator[pl.DataFrame]:
+        rows = self.rows()
+        for low, high in pairwise([*self._bounds(), 2**63 - 1]):
             part = rows.filter(pl.col("key").is_between(low, high, "left")).drop("key")
             yield part.collect(engine="streaming").unique("file").sort("file")
 
@@ -83,32 +92,45 @@ async def run(
     progress: Callable[[int], None] | None,
 ) -> Scanned:
     """List the files under `start`, and `offer` them to the inventory or write them `to` a file."""
-    done = Scanned(changed=False, message="")
+    done, skipped = Scanned(changed=False, message=""), set[str]()
     if dataset is not None:
         given = pl.DataFrame({"line": 1, "dataset": dataset})
         values.text(Source("the scan"), given, "dataset", values.MAX_DATASET_BYTES, optional=True)
     if not to:  # a listing may take hours, so first see that the cluster would take it
         await offer(inventory.SCHEMA.empty_table())
 
-    def take(files: list[Entry]) -> None:
-        haul.add(files)
-        if progress:
-            progress(haul.files)
+    async def list_once() -> tuple[Haul, scan.Walk]:
+        def take(files: list[Entry]) -> None:
+            haul.add(files)
+            if progress:
+                progress(haul.files)
+
+        haul, walk = Haul(Path(tempfile.mkdtemp(dir=scratch)), label), scan.Walk(take, skip)
+        await walk.run(start, site.folder)
+        done.unlisted_folders = max(done.unlisted_folders, walk.unlisted)
+        return haul, walk
+
+    async def list_again() -> pl.LazyFrame:
+        return (await list_once())[0].rows()
 
     def skip(name: str, why: str) -> None:
-        done.skipped_count += 1
+        skipped.add(name)
+        done.skipped_count = len(skipped)
         if len(done.skipped) < MAX_SKIPS_NAMED:
             done.skipped[repr(name)[1:-1]] = why
 
     with tempfile.TemporaryDirectory(prefix="carousel-") as scratch:
         label = _by_folder(start.top) if dataset is None else pl.lit(dataset)
-        haul, walk = Haul(Path(scratch), label), scan.Walk(take, skip)
-        await walk.run(start, site.folder)
-        done.listed, done.unlisted_folders = walk.files, walk.unlisted
+        haul, walk = await list_once()
+        done.listed = walk.files
         if isinstance(start.config, XrootdConfig):
+            listings = Listings(haul.rows(), haul.bounds_s())
             async with contextlib.aclosing(XrootdAdapter(start.config, site.folder)) as server:
-                done.unlisted_folders += await _strike_aliases(haul, server, skip)
-            done.listed -= len(haul.struck)
+                await listings.judge(list_again, server)
+            for name, why in listings.left_out.items():
+                skip(name, why)
+            done.listed -= haul.strike(listings.left_out)
+            done.unlisted_folders += listings.doubtful_folders
         done.message = f"{count(done.listed, 'file')} listed"
         if to:
             whole = Path(scratch) / "whole"
@@ -120,23 +142,6 @@ async def run(
     if walk.empty:
         done.message += f"; {count(walk.empty, 'empty folder')}"
     return done
-
-
-async def _strike_aliases(haul: Haul, site: XrootdAdapter, skip: Callable[[str, str], None]) -> int:
-    """Leave out what may be a link or a special file. Return how many folders are in doubt."""
-
-    def strike(name: str, why: str) -> None:
-        haul.struck.append(name)
-        skip(name, why)
-
-    aliases, parts = Aliases(site, strike), haul.parts(whole_seconds=True)
-    suspect = pl.struct("size", "modified").is_duplicated() | (pl.col("size") == 0)
-    is_fresh, fresh = pl.col("modified") > haul.began_s - FRESH_S, set[str]()
-    while (part := await asyncio.to_thread(next, parts, None)) is not None:
-        await aliases.sort_out(part.filter(suspect & ~is_fresh)["file"].to_list())
-        fresh.update(part.filter(is_fresh)["file"])
-    await aliases.sort_out(sorted(fresh))  # their names need not look alike
-    return len(aliases.doubtful)
 
 
 def _by_folder(top: str) -> pl.Expr:
