@@ -9,6 +9,9 @@ import numpy as np
 
 from scheduler.state import MINOR, SMALL, Campaign, State, Task
 
+SPARSE = 3  # a cartridge that feeds this many times more bytes of tasks does not lead
+AWAIT, TIES = 1, 4
+
 
 def measure(line: list[Task], size: list[int]) -> list[int]:
     """For each turn, the most that the line needs on disk from then on, run one task at a time."""
@@ -47,34 +50,65 @@ class Ordering(State):
         super().__init__(folder)
         self.name_rank: list[int] = self._files.rank("ordinal").to_list()
         self.rank: dict[int, int] = {}  # the cartridges in the order in which the line needs them
-        self.callers: dict[int, dict[Campaign, None]] = defaultdict(dict)  # who has a stop there
+        self.callers: dict[int, dict[Campaign, None]] = defaultdict(dict)  # large, with a stop
+        self.ties = Counter[tuple[int, int]]()  # two cartridges -> the tasks that read both
+        self.led: dict[int, list[Task]] = {}  # file -> the tasks that it leads
+        self.minors: dict[int, dict[int, list[Task]]] = defaultdict(dict)  # by cartridge and file
 
     def describe(self, c: Campaign) -> list[Task]:
-        """The tasks, in tape order. Minor inputs do not lead, nor do strays far from their home."""
+        """The tasks, in tape order. The first lead lies on the cartridge with most of the input."""
         on, listed = self.cartridge, c.terms.file.tolist()
         inputs: dict[int, list[int]] = defaultdict(list)
         for number, file in zip(c.terms.task.tolist(), listed, strict=True):
             inputs[number].append(file)
         part = {file: self.size[file] // n + 1 for file, n in Counter(listed).items()}
-        tasks, ties = [], Counter[frozenset[int]]()
+        tasks = []
         for number, files in inputs.items():
             leads = files
             if len(files) > 1:
                 least, bulk = MINOR * max(part[f] for f in files), Counter[int]()
-                for file in files:
+                leads = [file for file in files if part[file] >= least]
+                for file in leads:
                     bulk[on[file]] += part[file]
                 home = max(bulk, key=bulk.__getitem__)
-                leads = [file for file in files if part[file] >= least]
                 leads.sort(key=lambda file: (on[file] != home, self.index[file]))
-                ties.update({frozenset((on[leads[0]], on[file])) for file in leads})
             tasks.append(Task(c, number, files, leads, sum(part[file] for file in files)))
-        for task in (task for task in tasks if len(task.leads) > 1):
-            home = on[task.leads[0]]
-            least = max(1, MINOR * ties[frozenset((home,))])
-            task.leads = [
-                f for f in task.leads if on[f] == home or ties[frozenset((home, on[f]))] > least
-            ]
+        linked = [task for task in tasks if task.linked]
+        self.drop_leads(linked)
+        if AWAIT:
+            self.borrow_leads(linked)
         return sorted(tasks, key=lambda task: (on[task.leads[0]], self.index[task.leads[0]]))
+
+    def drop_leads(self, tasks: list[Task]) -> None:
+        """A task keeps one lead on each cartridge, but none on a sparse one and no stray."""
+        on, feeds, ties = self.cartridge, Counter[int](), self.ties
+        for task in tasks:
+            first: dict[int, int] = {}
+            task.leads = [file for file in task.leads if first.setdefault(on[file], file) == file]
+            for cartridge in first:
+                feeds[cartridge] += task.weight
+            ties.update(product(first, repeat=2))
+
+        def beside(one: int, other: int) -> list[int]:
+            u, v = on[one], on[other]
+            fewer = min(ties[u, u], ties[v, v])
+            return ties[u, v] >= min(max(TIES, MINOR * fewer), fewer / 2)
+
+        for task in (task for task in tasks if len(task.leads) > 1):
+            near = max(([f for f in task.leads if beside(home, f)] for home in task.leads), key=len)
+            most = SPARSE * min(feeds[on[file]] for file in near)
+            task.leads = [file for file in near if feeds[on[file]] <= most]
+
+    def borrow_leads(self, tasks: list[Task]) -> None:
+        """A stray task that shares inputs larger than itself takes the leads of their readers."""
+        peers: dict[tuple[int, ...], dict[int, list[Task]]] = defaultdict(dict)
+        for task in tasks:
+            if large := tuple(file for file in task.inputs if self.size[file] > task.weight):
+                peers[large].setdefault(self.cartridge[task.leads[0]], []).append(task)
+        for homes in peers.values():
+            most = max(homes.values(), key=len)
+            for task in (t for few in homes.values() if len(few) < MINOR * len(most) for t in few):
+                task.leads = most[len(most) // 2].leads
 
     def draw_line(self, tasks: list[Task]) -> tuple[list[Task], list[int]]:
         """The first narrow one of six orders, or else the narrowest."""
@@ -97,18 +131,30 @@ class Ordering(State):
         self.rank = {cartridge: rank for rank, cartridge in enumerate(order)}
 
     def add_stops(self, c: Campaign) -> None:
-        for task in c.tasks:
-            for cartridge in {self.cartridge[file] for file in task.leads}:
-                c.stops.setdefault(cartridge, deque()).append(task)
-                self.callers[cartridge][c] = None
+        on, small = self.cartridge, self.is_small(c)
+        leads = [(file, task) for task in c.tasks for file in task.leads]
+        for file, task in sorted(leads, key=lambda lead: self.index[lead[0]]):
+            c.stops.setdefault(on[file], deque()).append(task)
+            self.led.setdefault(file, []).append(task)
+        for cartridge in c.stops:
+            self.callers[cartridge][c] = None
+        for task in () if small else c.line:
+            led = {on[file] for file in task.leads if file in task.inputs}
+            for file in task.inputs:
+                if on[file] not in led:
+                    self.minors[on[file]].setdefault(file, []).append(task)
 
     def lay_route(self, c: Campaign) -> None:
         """First where older campaigns read too, then as the line goes, then the fullest."""
 
         def order(cartridge: int) -> tuple[bool, float, int]:
             tasks = c.stops[cartridge]
-            elders = sum(self.owners[t.leads[0]][0].since < c.since for t in tasks if not t.open)
+            elders = sum(self.has_elder(t) for t in tasks if not t.open)
             volume = sum(task.weight for task in tasks)
             return 2 * elders < len(tasks), self.rank.get(cartridge, math.inf), -volume
 
         c.route = deque(sorted(c.stops, key=order))
+
+    def has_elder(self, task: Task) -> bool:
+        owners = self.owners.get(task.leads[0])
+        return bool(owners) and owners[0].since < task.campaign.since
