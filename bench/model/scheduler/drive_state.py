@@ -22,6 +22,7 @@ class GroupTurns:
 class CampaignTurns:
     stops: dict[int, deque["Task"]] = field(default_factory=dict)  # cartridge -> tasks led there
     route: deque[int] = field(default_factory=deque)  # those cartridges, in order
+    riders: dict["Campaign", None] = field(default_factory=dict)  # large, linked, and carried
     drives: int = 0
     parked: int = 0  # of those, the ones that wait for room
     need_s: float = 0  # the time that it needs of all drives

@@ -51,6 +51,7 @@ class Ordering(State):
         self.name_rank: list[int] = self._files.rank("ordinal").to_list()
         self.rank: dict[int, int] = {}  # the cartridges in the order in which the line needs them
         self.callers: dict[int, dict[Campaign, None]] = defaultdict(dict)  # large, with a stop
+        self.rank_s = 0.0  # the time in which the drives move on by one rank
         self.ties = Counter[tuple[int, int]]()  # two cartridges -> the tasks that read both
         self.led: dict[int, list[Task]] = {}  # file -> the tasks that it leads
         self.minors: dict[int, dict[int, list[Task]]] = defaultdict(dict)  # by cartridge and file
@@ -89,7 +90,7 @@ class Ordering(State):
                 feeds[cartridge] += task.weight
             ties.update(product(first, repeat=2))
 
-        def beside(one: int, other: int) -> list[int]:
+        def beside(one: int, other: int) -> bool:
             u, v = on[one], on[other]
             fewer = min(ties[u, u], ties[v, v])
             return ties[u, v] >= min(max(TIES, MINOR * fewer), fewer / 2)
@@ -129,6 +130,7 @@ class Ordering(State):
                 turns[self.cartridge[file]].append(turn)
         order = sorted(turns, key=lambda v: turns[v][len(turns[v]) // 7])  # not by its strays
         self.rank = {cartridge: rank for rank, cartridge in enumerate(order)}
+        self.rank_s = sum(self.size) / self.cartridges / self.rate / self.drives
 
     def add_stops(self, c: Campaign) -> None:
         on, small = self.cartridge, self.is_small(c)

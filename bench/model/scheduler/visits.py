@@ -6,16 +6,15 @@ from itertools import islice
 from pathlib import Path
 
 from scheduler.drive_state import Turn, Visit
-from scheduler.state import IDLE, OWED, TAPE, TRIES, Campaign, Obstacle, State, Task
+from scheduler.state import OWED, TAPE, TRIES, Campaign, Obstacle, State, Task
 
 ERRAND = 4  # mounts: a quick campaign's stop that reads for less is opened at once
 WORTH = 32  # debts get a mount once they hold this part of the free room
-EARLY = 1 / 4  # of the cap: the most pins with which files are read early
-RUN = 8  # mounts: a new sweep needs room to read for so long
+HOLD = 16  # a mount is worth this many times its part of the drives' time in the buffer
+RUN = 32  # mounts: a new sweep needs room to read for so long
 STAY, WRAP, LINE, LEND = 1, 1, 0, 1
-POWER = 3
 ZERO, FOLLOW = 16, 64
-AHEAD, NEAR = 1, 0
+AHEAD, NEAR = 1, 2
 
 
 class Visits(State):
@@ -25,8 +24,10 @@ class Visits(State):
         self.resume: dict[int, int] = {}  # cartridge -> where its last sweep was interrupted
         self.frontier = 0  # the rank of the cartridge that was last taken from a route
 
-    def free_for(self, c: Campaign) -> int:
-        return self.cap - self.booked
+    def free_for(self, c: Campaign) -> float:
+        """The room for the campaign's sweeps, which open its riders' tasks too."""
+        riders = (other for other in c.riders if other.left and other.unready > other.backlog)
+        return min(map(self.room_for, (c, *riders)))
 
     def may_have(self, c: Campaign, cartridge: int) -> bool:
         if not (visit := self.visits.get(cartridge)):
@@ -86,15 +87,17 @@ class Visits(State):
 
     def look_ahead(self, c: Campaign, at: int) -> None:
         """Book the long minor inputs that the route needs one round of the drives from now."""
-        at = min(at + int(AHEAD * self.drives), len(c.route) - 1)
+        at = min(at + self.drives, len(c.route) - 1)
         if AHEAD and not self.is_quick(c) and (tasks := self.stop_at(c, c.route[at])):
-            for file in {*tasks[len(tasks) // 2].inputs}:
+            for file in tasks[len(tasks) // 2].inputs:
                 long = self.size[file] > ERRAND * self.toll_s * self.rate
-                minor = file in self.minors[self.cartridge[file]]
-                if long and minor and self.state[file] == TAPE and 2 * self.size[file] < self.free_for(c):
-                    if self.ahead_bytes + self.width() + self.size[file] <= IDLE * self.cap:
-                        self.book(file, c, in_turn=False, guest=True)
-                        self.owe(file, c, self.cap)
+                if long and file in self.minors[self.cartridge[file]]:
+                    self.pin(file, c, self.cap)
+
+    def pin(self, file: int, c: Campaign, gain: float) -> None:
+        if self.state[file] == TAPE and self.may_pin(file):
+            self.book(file, c, in_turn=False, guest=True)
+            self.owe(file, c, gain)
 
     def begin(self, c: Campaign, cartridge: int, tasks: deque[Task]) -> Turn | Obstacle | None:
         """Open tasks at a stop until the cartridge has a debt. A short, quick stop opens all."""
@@ -134,7 +137,8 @@ class Visits(State):
             gain = sum(files.values())
             front = not self.fronts.isdisjoint(files) and self.has_stop(c, cartridge)
             if front and NEAR and c.route and not self.is_quick(c):
-                front = abs(self.rank.get(cartridge, 0) - self.rank.get(c.route[0], 0)) < NEAR * self.drives or len(self.fronts.intersection(files)) > 3
+                gap = abs(self.rank.get(cartridge, 0) - self.rank.get(c.route[0], 0))
+                front = gap < NEAR * self.drives or len(self.fronts.intersection(files)) > 3
             follows = front and roomy
             if pressed or (FOLLOW if follows else WORTH) * gain > free:
                 key = roomy and not front and WORTH * gain > free, gain
@@ -215,6 +219,8 @@ class Visits(State):
                     continue
                 if c not in turn.welcome:
                     turn.welcome[c] = not self.is_backed_up(c, 1 / 2)
+                    if task.linked and not self.is_request(c) and not self.is_quick(owner):
+                        owner.riders[c] = None
                 if not turn.welcome[c]:
                     continue
             found = self.try_open(task, owner, turn.welcome)
@@ -250,17 +256,12 @@ class Visits(State):
                     if not t.open
                 )
                 gaps.append((min(abs(rank - self.frontier) for rank in ranks), file))
+        price = HOLD * self.cap * self.toll_s / self.drives
         for gap, file in sorted(gaps):
-            size = self.size[file]
-            spare = 1 - (self.pinned + size) / (EARLY * self.cap)
-            if spare <= 0 or gap > len(self.rank) * spare**POWER:
+            price -= self.size[file] * gap * self.rank_s
+            if price < 0:
                 return
-            if (
-                size < self.free_for(owner) / 2
-                and self.ahead_bytes + self.width() + size <= IDLE * self.cap
-            ):
-                self.book(file, owner, in_turn=False, guest=True)
-                self.owe(file, owner, 0)
+            self.pin(file, owner, 0)
 
     def pass_on(self, visit: Visit, stay: bool) -> Turn | None:
         """Another turn on the mounted cartridge: for a quick campaign, or if it may stay, any."""
