@@ -83,6 +83,7 @@ class Lineages(Checker):
         self._stranded: set[int] = set()  # attempts whose destination went, until another has them
         self._discards: dict[str, bool] = {}
         self._cut: set[int] = set()  # steps in which some group has outgrown its limits
+        self._may_cut: dict[str, bool] = {}  # by step: it has a limit, or no `group_by`
         self._paced: set[str] = set()  # at any time, so that groups may have been cut for room
         self.following: set[tuple[int, int]] = set()  # campaigns' rows that come back by themselves
         self._yielded: set[tuple[int, int]] = set()  # likewise
@@ -159,6 +160,9 @@ class Lineages(Checker):
                 self._discards[record.spec.name] = record.spec.discard_unread
                 if record.spec.intermediate or record.spec.destination:
                     self._paced.add(record.spec.name)
+                if reading := record.spec.outputs_of:
+                    has_limit = reading.files_per_task or reading.bytes_per_task
+                    self._may_cut[record.spec.name] = bool(has_limit or not reading.group_by)
                 if isinstance(record, r.Declared) and record.spec.outputs_of:
                     sources = self.declared_sources.get(record.blob, [])
                     self.rows[len(accounts) - 1] = _Rows(list(range(len(sources))), list(sources))
@@ -167,7 +171,10 @@ class Lineages(Checker):
                 self._paced.add(declared.root or declared.spec.name)
             case r.TasksFormed():
                 ends, rows = np.cumsum(r.unpack(record.counts)), self.rows[record.campaign]
-                self._cut |= {record.campaign} if CUT in record.closures else set()
+                if CUT in record.closures:
+                    name = accounts[record.campaign].declared.spec.name
+                    require(self._may_cut[name], "group split", f"{name} has no limit")
+                    self._cut.add(record.campaign)
                 for sources in np.split(r.unpack(record.sources), ends[:-1]):
                     rows.sources.append(sources.tolist())
                     self._add_row(record.campaign, len(rows.sources) - 1)
@@ -326,7 +333,8 @@ class Lineages(Checker):
 
     def check_groups_are_whole(self) -> None:
         for step, reading in self.steps_on():
-            if not reading.group_by or reading.campaign in self._paced:
+            may_cut = self._may_cut[step.declared.spec.name]
+            if not reading.group_by or (may_cut and reading.campaign in self._paced):
                 continue
             if step.phase == Phase.CANCELLED or self.books.accounts.index(step) in self._cut:
                 continue
@@ -612,6 +620,9 @@ class ProductionTrial(Trial):
                     self._redo(redo, None)
                 else:  # what they read was given up
                     order(c.ChangeTasks(campaign=row.name, verb="abandon"), rows)
+            elif limit := next((x for x in row.why.commands if "--files-per-task" in x), None):
+                _, _, step, _, files = limit.split()
+                order(c.Amend(campaign=step, settings=c.SettingsChange(files_per_task=int(files))))
             elif (
                 f"carousel amend {campaign.root.name} --no-intermediate" in row.why.commands
                 and not row.reads

@@ -34,6 +34,8 @@ Container = Annotated[Text, _option("Likewise; or `none`.", "IMAGE")]
 Pools = Annotated[Text, _option("With commas between them; or `all`.", "NAMES")]
 Retries = Annotated[int | None, _option("Further attempts after a failure.", "N")]
 MaxRunning = Annotated[int | None, _option("Attempts at a time; 0 for no limit.", "N")]
+FilesPerTask = Annotated[int | None, _option("A step may cut its groups to this size.", "N")]
+BytesPerTask = Annotated[Text, _option("Likewise.", "SIZE")]
 FinalCodes = Annotated[Text, _option("They hold a task at once; or `none`.", "N,N")]
 TemporaryCodes = Annotated[Text, _option("They use no retry; or `none`.", "N,N")]
 MemoryGrowth = Annotated[float | None, _option("For a task that ran out of memory.", "FACTOR")]
@@ -46,7 +48,7 @@ DiscardUnread = Annotated[bool | None, _option("Even those with files that no st
 
 
 def change(
-    amounts: tuple[Text, Text, Text],
+    amounts: tuple[Text, Text, Text, Text],
     variables: tuple[list[str] | None, list[str] | None],
     files: tuple[list[str] | None, list[str] | None],
     pools: Text,
@@ -55,11 +57,12 @@ def change(
     **others: object,
 ) -> SettingsChange | None:
     """None if no such option was given."""
-    time_limit, memory, scratch = amounts
+    time_limit, memory, scratch, per_task = amounts
     given = others | {
         "time_limit_s": 0 if time_limit == "none" else _duration(time_limit),
         "memory_bytes": _size(memory),
         "scratch_bytes": _size(scratch),
+        "bytes_per_task": _size(per_task),
         "env": dict(map(_variable, variables[0] or [])) | dict.fromkeys(variables[1] or []),
         "send": files[0] or [],
         "sent": dict.fromkeys(files[1] or []),

@@ -157,6 +157,8 @@ def amend(
     pools: settings.Pools = None,
     retries: settings.Retries = None,
     max_running: settings.MaxRunning = None,
+    files_per_task: settings.FilesPerTask = None,
+    bytes_per_task: settings.BytesPerTask = None,
     final_exit_codes: settings.FinalCodes = None,
     temporary_exit_codes: settings.TemporaryCodes = None,
     may_fail: settings.MayFail = None,
@@ -180,11 +182,11 @@ def amend(
         routes=_routes(routes, no_routes), remove=no_destination,
     )  # fmt: skip
     running = settings.change(
-        (time_limit, memory, scratch), (env, unset_env), (send_, unsend), pools,
+        (time_limit, memory, scratch, bytes_per_task), (env, unset_env), (send_, unsend), pools,
         (final_exit_codes, temporary_exit_codes, may_fail), cores=cores, retries=retries,
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
         keep_logs=keep_logs, trace_processes=trace_processes, discard_unread=discard_unread,
-        max_running=max_running, container=container, gpus=gpus,
+        max_running=max_running, container=container, gpus=gpus, files_per_task=files_per_task,
     )  # fmt: skip
     change = commands.Amend(
         campaign=campaign,

@@ -17,15 +17,17 @@ from carousel.core.catalog.bulk import FIELD
 from carousel.errors import BadInput
 from carousel.inputs import companions, listings, selection, values
 from carousel.inputs.document import Dictionary, Document, Keys
-from carousel.inputs.selection import BytesPerTask, FilesPerTask, Rules
+from carousel.inputs.selection import Rules
 from carousel.inputs.source import Source, shown
 from carousel.protocol import destination, excuses, shell, template
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import (
     EXTERNAL,
     MAX_INPUTS_PER_TASK,
+    BytesPerTask,
     CampaignSpec,
     Destination,
+    FilesPerTask,
     GroupBy,
     Name,
     Reading,

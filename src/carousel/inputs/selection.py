@@ -7,7 +7,7 @@ import re
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Literal
 
 import msgspec
 import polars as pl
@@ -20,7 +20,7 @@ from carousel.inputs import other_cells, values
 from carousel.inputs.source import Source, shown
 from carousel.inputs.tables import FILE_NAMES, OTHER, Columns, plain, read_table
 from carousel.protocol.braces import Scope
-from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Strict
+from carousel.protocol.commands import BytesPerTask, FilesPerTask, Strict
 
 VERSION = 1
 MAX_FIELDS = 10  # columns that are placeholders
@@ -30,8 +30,6 @@ _VERSION_KEY, _RULES_KEY = b"carousel.selection.version", b"carousel.selection"
 # What the column `name` holds: files' whole names, their last parts, patterns of whole names,
 # patterns of datasets, or whole names beside a column `task`.
 Kind = Literal["paths", "basenames", "patterns", "datasets", "tasks"]
-FilesPerTask = Annotated[int, msgspec.Meta(ge=1, le=MAX_INPUTS_PER_TASK)]
-BytesPerTask = Annotated[int, msgspec.Meta(ge=1, le=2**62)]
 TASK_COLUMNS = Columns(
     {"task": ("task", "taskid", "taskname", "job"), "file": (*FILE_NAMES, "input")},
     required=("task", "file"),

@@ -21,6 +21,8 @@ Gpus = Annotated[int, Meta(ge=0, le=1_000)]
 Image = Annotated[str, Meta(max_length=4_096)]
 Growth = Annotated[float, Meta(ge=1, le=100)]
 Excuses = Annotated[list[str], Meta(max_length=100)]  # each as `excuses.parse` reads it
+FilesPerTask = Annotated[int, Meta(ge=1, le=MAX_INPUTS_PER_TASK)]
+BytesPerTask = Annotated[int, Meta(ge=1, le=2**62)]
 Argv = Annotated[list[str], Meta(min_length=1, max_length=1_000)]
 
 
@@ -101,8 +103,8 @@ class Reading(Strict, frozen=True, kw_only=True):
 
     campaign: Name
     files: list[str] = []  # patterns of names within an output; none: all
-    files_per_task: Annotated[int, Meta(ge=1, le=MAX_INPUTS_PER_TASK)] | None = None
-    bytes_per_task: Annotated[int, Meta(ge=1, le=2**62)] | None = None
+    files_per_task: FilesPerTask | None = None
+    bytes_per_task: BytesPerTask | None = None
     sample: Annotated[int, Meta(ge=1)] | None = None  # it is a trial, of about so many tasks
     shared: Annotated[list[str], Meta(max_length=MAX_INPUTS_PER_TASK - 1)] = []  # files on tape
     group_by: GroupBy | None = None  # None: by dataset, and one file a task unless more are asked
@@ -186,6 +188,9 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     max_running: Count | None = None
     container: Image | None = None
     gpus: Gpus | None = None
+    # These two are those of the `Reading` of a step with `group_by`.
+    files_per_task: FilesPerTask | None = None
+    bytes_per_task: BytesPerTask | None = None
 
 
 class Command(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag=True):

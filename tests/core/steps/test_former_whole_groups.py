@@ -220,7 +220,10 @@ def test_a_group_that_an_earlier_release_cut_for_room_ends_after_the_upgrade():
     site.step("total", "reco", ALL)
     site.wait(500)
     total = site.catalog.campaign("total")
-    site.engine.scheduler.production.readers[total.id].former.flush()
+    former = site.engine.scheduler.production.readers[total.id].former
+    former.was_cut_unasked = True
+    former.flush()
+    former.was_cut_unasked = False
     total.step.closure.values[:] = UNTOLD
     site.settle()
     assert sizes(site) == [2, 2]

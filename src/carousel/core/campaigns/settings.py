@@ -13,7 +13,14 @@ from carousel.core.context import Context
 from carousel.core.outputs.redirect import deliver_again
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import excuses
-from carousel.protocol.commands import SUPPLY, Amend, CampaignSpec, SettingsChange, is_external
+from carousel.protocol.commands import (
+    SUPPLY,
+    Amend,
+    CampaignSpec,
+    Reading,
+    SettingsChange,
+    is_external,
+)
 from carousel.protocol.sizes import encoded_bytes, require_sendable, require_small
 from carousel.units import duration, size
 
@@ -25,6 +32,7 @@ _FOR_WORKERS = {
     "in_place": "in_place", "container": "container", "gpus": "gpus",
 }  # fmt: skip
 _IMAGE = re.compile(r"(/|[a-z]+://)[^\0]+")
+_LIMITS = ("files_per_task", "bytes_per_task")  # which are in `outputs_of`
 _MERGED = ("env", "send", "sent")  # the other settings are replaced whole
 
 
@@ -86,6 +94,8 @@ def reconfigure(
     for name, its in change.sent.items():
         if its is None and not any(name in each for each in campaign.facts.sent.values()):
             raise BadInput(f"{campaign.name} sends no file named {name!r}")
+    if limits := {key: given.pop(key) for key in _LIMITS if key in given}:
+        given["outputs_of"] = _with_limits(campaign, limits)
     records: list[r.Record] = []
     specs: dict[Campaign, CampaignSpec] = {}
     for member in campaign.with_its_redos:
@@ -118,6 +128,16 @@ def reconfigure(
     return f"{campaign.name}: {what or 'no setting was given'}", records
 
 
+def _with_limits(campaign: Campaign, limits: dict[str, int]) -> Reading:
+    reading = campaign.spec.outputs_of
+    if not (reading and reading.group_by) or reading.with_raw:
+        raise BadInput(
+            f"the size of the tasks of {campaign.name} cannot be changed. Only a step with "
+            "`group_by` and without `with_raw` takes a new limit: submit it under a new name"
+        )
+    return replace(reading, **limits)
+
+
 def _new_revisions(
     campaign: Campaign, given: list[str] | None, specs: Mapping[Campaign, CampaignSpec]
 ) -> Iterator[tuple[Campaign, list[str], int]]:
@@ -145,7 +165,7 @@ def _in_words(setting: tuple[str, Any]) -> str:
     key, value = setting
     if key.endswith("_s"):
         key, value = key.removesuffix("_s"), duration(value) if value else "none"
-    elif key.endswith("_bytes"):
+    elif "bytes" in key:
         key, value = key.removesuffix("_bytes"), size(value)
     elif value == "":
         value = "none"

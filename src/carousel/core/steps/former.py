@@ -1,5 +1,8 @@
 """Forms a step's tasks from its parent's outputs, in the order in which those commit.
 
+A group of `group_by` gets one task, unless its owner has set a limit. If one task cannot take it,
+the group gets none, and `views/step_holds.py` tells the owner.
+
 Only tasks are durable. Each leader finds again the outputs that wait for others of their group.
 
 After a retry or a redo of the parent, a group of `group_by` can gain outputs when it has a task
@@ -8,6 +11,8 @@ If its owner had abandoned it, the new one is abandoned too.
 A group that an earlier release split is joined likewise, when its step next comes to its end.
 """
 
+import math
+from array import array
 from collections import defaultdict
 from dataclasses import dataclass, field
 from functools import partial
@@ -33,6 +38,7 @@ from carousel.core.steps.selection import Selection, size_of
 MAX_OPEN_TASKS = 100_000  # no more are formed ahead of the workers
 SCAN_KEYS = 1 << 17
 FIRST_LOOK_KEYS = 64
+HOLD_AFTER_S = 15.0  # of a lack of room. The nodes may still report more, or excuse some outputs
 MAX_UNSORTED_KEYS = 1 << 14
 GATHERED, PASSED = 1, 2  # an output is in a group; it has no file for this step
 FILE_BITS = 31
@@ -45,7 +51,7 @@ Span = range  # the labels of the outputs that may share a task
 class _Group:
     """Outputs of one span that do not yet fill a task."""
 
-    keys: list[int] = field(default_factory=list)
+    keys: "array[int]" = field(default_factory=lambda: array("i"))
     files: int = 0
     size_bytes: int = 0
 
@@ -94,6 +100,39 @@ class Former:
         self._below: list[Former] = []
         self.newly_passed: list[int] = []
         self.passed = 0
+        self._oversized: dict[Span, None] = {}  # groups that must be whole, and exceed one task
+        self.has_all = False  # the parent has ended, and all its outputs have been looked at
+        self.short_since = math.inf  # since when its groups' outputs have left the parent no room
+        # Release 0.5.0 cut groups unasked. A step in which it did so ends as it began.
+        self.was_cut_unasked = not self._has_leave_to_cut and CUT in step.closure.values
+
+    @property
+    def _has_leave_to_cut(self) -> bool:
+        return self._selection.has_limit or not self._selection.whole_groups
+
+    @property
+    def may_cut(self) -> bool:
+        """Say whether a group may get several tasks."""
+        return self._has_leave_to_cut or self.was_cut_unasked
+
+    @property
+    def oversized(self) -> int:
+        """Count the groups that get no task, because they have too many files for one."""
+        return len(self._oversized)
+
+    @property
+    def lacks_room(self) -> bool:
+        """Say whether outputs that wait for the rest of their groups have stopped the parent."""
+        parent = self._step.parent
+        is_paced = passes_through(parent) and not all(member.ended for member in parent.family)
+        return is_paced and self._context.now >= self.short_since + HOLD_AFTER_S
+
+    def oversized_example(self) -> str:
+        """Name the dataset or the input of one such group. The group "all" has no name."""
+        label, group_by = next(iter(self._oversized)).start, self._selection.group_by
+        if group_by == "input":
+            return self._context.catalog.files.names[label % (1 << FILE_BITS)]
+        return self._datasets.names[label >> FILE_BITS] if group_by == "dataset" else ""
 
     @property
     def gathered(self) -> int:
@@ -136,6 +175,12 @@ class Former:
     def parent_changed(self) -> None:
         """Some of its tasks were given up, or taken up again."""
         self._awaited.clear()
+        most = self._selection.most_files  # `_finish` finds those that have tasks again
+        self._oversized = {
+            span: None
+            for span in self._oversized
+            if span in self._groups and self._groups[span].files > most
+        }
         self._stir()
 
     def _stir(self) -> None:
@@ -156,7 +201,7 @@ class Former:
         for group in self._groups.values():
             seen[group.keys] = 0
         self._groups.clear()
-        self._search_again = True
+        self._search_again, self.has_all = True, False
         self.parent_changed()
 
     def released(self, keys: Ints) -> None:
@@ -166,7 +211,9 @@ class Former:
         self.parent_changed()
 
     def flush(self) -> None:
-        """Room is short, so the fullest groups become tasks as they are."""
+        """Room is short, so the fullest groups become tasks as they are, if they may be cut."""
+        if not self.may_cut:
+            return
         groups = sorted(self._groups, key=lambda span: -self._groups[span].size_bytes)
         for span in groups[: len(groups) // 2 + 1]:
             self._close(span, CUT)
@@ -176,6 +223,9 @@ class Former:
         context, campaign, parent = self._context, self._campaign, self._step.parent
         if self._datasets is not context.catalog.files.datasets:
             self._datasets, self._sorted, self._split = context.catalog.files.datasets, None, None
+            self._scatter()
+        if (reading := campaign.spec.outputs_of) and reading is not self._selection.reading:
+            self._selection.configure(reading)  # its owner may have amended the rules
             self._scatter()
         if self._split is None and not campaign.ended:
             self._split = self._split_spans()
@@ -194,7 +244,7 @@ class Former:
             self._take_in()
             if not (self.caught_up or self._reading):
                 context.wake(context.now)
-        last = not more and self.caught_up
+        last = self.has_all = not more and self.caught_up
         if last and not any(redo.left_undone for redo in parent.family[1:]):
             self._groups = {span: _Group() for span in self._split or ()} | self._groups
             self._finish(list(self._groups))
@@ -245,7 +295,7 @@ class Former:
             self._seen.reach(self._versions.count),
         )
         width, starts = WIDTHS[selection.group_by], [0] * len(keys)
-        if selection.most_files > 1:
+        if selection.most_files > 1 or not self.may_cut:
             first_files = self._versions.first_files(keys)
             starts = first_labels(self._datasets, first_files, selection.group_by).tolist()
         for key, start in zip(keys.tolist(), starts, strict=True):
@@ -257,7 +307,7 @@ class Former:
                 seen[key], self.passed = PASSED, self.passed + 1
                 self.newly_passed.append(key)
                 del known[key]
-            elif not selection.fits(files, size_bytes):
+            elif self.may_cut and not selection.fits(files, size_bytes):
                 parts = selection.split(chosen)
                 self._formed += [([key], len(parts), size_of(part), CUT) for part in parts]
                 seen[key] = GATHERED
@@ -268,16 +318,23 @@ class Former:
             former._stir()
 
     def _add(self, span: Span, key: int, files: int, size_bytes: int) -> None:
-        selection, group = self._selection, self._groups.get(span)
-        if group and not selection.fits(group.files + files, group.size_bytes + size_bytes):
+        selection, group, cuts = self._selection, self._groups.get(span), self.may_cut
+        if (
+            cuts
+            and group
+            and not selection.fits(group.files + files, group.size_bytes + size_bytes)
+        ):
             self._close(span, CUT)
             group = None
         if group is None:
             group = self._groups[span] = _Group()
         group.keys.append(key)
         group.files, group.size_bytes = group.files + files, group.size_bytes + size_bytes
-        if group.files >= selection.most_files or group.size_bytes >= selection.most_bytes:
+        is_full = group.files >= selection.most_files or group.size_bytes >= selection.most_bytes
+        if cuts and is_full:
             self._close(span, CUT)
+        elif group.files > selection.most_files:
+            self._oversized[span] = None
 
     def _close(self, span: Span, closure: int) -> None:
         if (group := self._groups.pop(span)).keys:
@@ -285,6 +342,7 @@ class Former:
 
     def _finish(self, spans: list[Span]) -> None:
         """Give these groups their last tasks, or first take back the tasks that they have."""
+        spans = [span for span in spans if span not in self._oversized]
         earlier: dict[int, list[int]] = {}
         if spans and self._selection.whole_groups and self._step.keys > self._step.dissolved:
             if not (index := self._index()):
@@ -298,6 +356,8 @@ class Former:
             abandoned = self._campaign.state[self._step.row.values[tasks]] == TaskState.ABANDONED
             if tasks and span not in fitting:
                 self._stirred[span] = None
+            elif tasks and self._groups[span].keys and not (fitting[span] or self.may_cut):
+                self._oversized[span] = None
             elif len(tasks) + bool(self._groups[span].keys) < 2 or not fitting[span]:
                 self._close(span, COMPLETE)
             elif abandoned.all():
@@ -325,7 +385,7 @@ class Former:
         done in one step, so no leader finds the outputs without a task.
         """
         group, keys = self._groups[span], self._step.sources_of(tasks)[0]
-        group.keys += keys[~self._versions.given_up(keys)].tolist()
+        group.keys.extend(keys[~self._versions.given_up(keys)].tolist())
         group.size_bytes += int(self._step.size.values[tasks].sum())
         self._dissolve(tasks)
         why = "their groups were abandoned before they gained outputs"

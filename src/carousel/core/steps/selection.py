@@ -18,10 +18,14 @@ class Chosen(NamedTuple):
 
 class Selection:
     def __init__(self, reading: Reading) -> None:
-        self._matches = matcher(reading.files)
+        self.configure(reading)
+
+    def configure(self, reading: Reading) -> None:
+        self.reading, self._matches = reading, matcher(reading.files)
         several = reading.bytes_per_task or reading.group_by or reading.with_raw
         self.group_by = reading.group_by or "dataset"
         self.whole_groups = bool(reading.group_by)  # within the limits, each is for one task
+        self.has_limit = bool(reading.files_per_task or reading.bytes_per_task)
         room = MAX_INPUTS_PER_TASK - len(reading.shared)
         self.most_files = min(reading.files_per_task or (room if several else 1), room)
         self.most_tasks = reading.sample or 2**63

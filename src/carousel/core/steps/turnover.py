@@ -57,6 +57,10 @@ def on_the_nodes(member: Campaign) -> NDArray[np.bool_]:
     return there
 
 
+def _waits_for_outputs(reader: Reader) -> bool:
+    return bool(reader.queue.open_tasks or reader.former.gathered)
+
+
 class Turnover:
     def __init__(
         self, context: Context, queues: TaskQueues, root: Campaign, readers: dict[int, Reader]
@@ -271,7 +275,8 @@ class Turnover:
         starved, kept = all(reader.starved for reader in readers), self._count_kept()
         # One that reads tape may lack files for which only this campaign's commits make room.
         readers = [reader for reader in readers if not reader.follower]
-        gathered = any(reader.former.gathered for reader in readers)
+        gathering = [reader.former for reader in readers if reader.former.gathered]
+        may_cut = any(former.may_cut for former in gathering)
         awaited = root.spec.intermediate and not consumers(root, root.facts.onlookers)
         self._unwanted = min(self._unwanted, kept)
 
@@ -282,8 +287,8 @@ class Turnover:
         def stuck() -> bool:
             return bool(cramped or (wanting and not running and allowed() <= 0))
 
-        drained = starved and not gathered
-        waiting = any(reader.queue.open_tasks for reader in readers)  # if drained: in a redo
+        drained = starved and not may_cut
+        waiting = any(map(_waits_for_outputs, readers))  # if drained: in a redo, or a whole group
         if drained and not (awaited or self._doubtful or self._looks) and (not waiting or stuck()):
             self._unwanted = max(kept - len(self._held_for(readers)) - self.leftovers, 0)
         if drained and waiting and stuck() and not self._outage():
@@ -291,12 +296,15 @@ class Turnover:
         allowance = allowed()
         for queue in queues:
             queue.allow(-(-allowance // max(len(wanting), 1)))
-        if self._lasts(starved and gathered and stuck() and not self._outage()):
-            for reader in readers:
-                reader.former.flush()
+        is_short = starved and bool(gathering) and stuck() and not self._outage()
+        if self._lasts(is_short) and may_cut:
+            for former in gathering:
+                former.flush()
             self._context.wake(self._context.now)
         elif cramped and drained and (self._unwanted or self._last_traces) and not awaited:
             self._excuse()
+        for reader in readers:
+            reader.former.short_since = self._short_since
         return self._giving_way(queues) if cramped else []
 
     def _giving_way(self, queues: list[TaskQueue]) -> list[Run]:
@@ -333,9 +341,9 @@ class Turnover:
 
     def _held_for(self, readers: list[Reader]) -> Ints:
         """The keys of the outputs that steps claim, while none of those can go on."""
-        if not any(reader.campaign.unfinished for reader in readers):
+        if not any(reader.campaign.unfinished or reader.former.gathered for reader in readers):
             return np.zeros(0, np.int64)
-        waiting = any(reader.queue.open_tasks for reader in readers)  # for outputs yet to come
+        waiting = any(map(_waits_for_outputs, readers))
         when = [tuple(reader.campaign.facts.counts) for reader in readers], waiting and self._kept
         if when != self._claims[0]:
             keys = np.concatenate(

@@ -18,7 +18,7 @@ from carousel.core.context import Context
 from carousel.core.recall.budgets import FULL_FACTOR, LADEN_FACTOR, SPILL_FRACTION
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.readers import WIDE_READERS
-from carousel.core.views import rivals, room, steps
+from carousel.core.views import rivals, room, step_holds, steps
 from carousel.core.views.behind import Behind, Reason
 from carousel.core.views.libraries import some_open_tasks
 from carousel.core.views.observed import Observed
@@ -44,6 +44,9 @@ class Awaited:
         if isinstance(reason, Why):
             if reason.limit == "outputs" and self._is_refused(queue):
                 return Wait(reason, stalled=True, held=True)
+            if (hold := step_holds.hold_of(self._of, queue)) and hold.stops and hold.why == reason:
+                may_end = hold.for_room and self._may_gain_output_room(queue)
+                return Wait(reason, stalled=True, held=not may_end)
             stalled = self._stalls.stalled(queue, reason)
             return Wait(reason, stalled, stalled and self._is_laden(queue, reason))
         if not (chain := self._standing_chain(queue)):

@@ -16,6 +16,7 @@ from carousel.core.catalog.claims import (
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.steps.shared_files import SharedFiles
 from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.views import step_holds
 from carousel.core.views.behind import Behind, Reason, names
 from carousel.core.views.observed import Observed
 from carousel.core.views.stalls import has_work
@@ -34,6 +35,9 @@ def waiting_for_parent(of: Observed, queue: TaskQueue) -> Reason:
     if reader.feeder.out_of_reach and not queue.runs:
         message = f"the outputs of {parent} that it reads are on storage nodes that are away"
         return Why(limit="outputs", message=message, commands=["carousel status"])
+    hold = step_holds.hold_of(of, queue)
+    if hold and hold.stops:
+        return hold.why
     if not queue.open_tasks and not campaign.facts.growing:
         return for_its_owner(campaign)
     if queue.runs and not campaign.facts.growing:
@@ -41,7 +45,9 @@ def waiting_for_parent(of: Observed, queue: TaskQueue) -> Reason:
     if not (reader.starved or queue.runs or queue.ready_tasks()):
         return Why(limit="none", message=f"it is making tasks ready from the outputs of {parent}")
     message = ""
-    if gathered := reader.former.gathered:
+    if hold:
+        message += f"; {hold.why.message}: `{hold.why.commands[0]}`"
+    elif gathered := reader.former.gathered:
         message += f"; {gathered:,} of them wait for others of their datasets"
     if held := counts[TaskState.HELD] + counts[TaskState.UNREADABLE] + counts[TaskState.DEFERRED]:
         message += f"; {count(held, 'task')} of its own wait for `carousel retry {name}`"
