@@ -15,7 +15,7 @@ LONG_PATH = f'destination = {{url = "FOLDER", path = "{"{task}/" * 16}{{file}}"}
     [
         (GROUPS, 'inputs = {files = ["*"], files_per_task = 2}'),
         (GROUPS, 'inputs = {outputs_of = "reco", files_per_task = 2}'),
-        ("inputs.listings.pattern_fault", 'inputs.files = ["**/*"]'),
+        ("protocol.patterns.fault_in_stars", 'inputs.files = ["**/*"]'),
         ("coordinator.bounds._check_destination", f'inputs.files = ["*"]\n{LONG_PATH}'),
     ],
     ids=["groups", "step", "stars", "path"],

@@ -3,15 +3,17 @@
 They are not on the types, since those are stored too, and what was once accepted must still open.
 """
 
+from collections.abc import Iterable
+
 import msgspec
 from msgspec.structs import asdict, replace
 
 from carousel.core.catalog.state import Catalog
-from carousel.core.steps.patterns import has_wildcard
 from carousel.errors import BadInput, TooLarge
 from carousel.inputs.matching import MAX_WILDCARD_PATTERNS
 from carousel.inputs.values import MAX_FILE_NAME_BYTES
 from carousel.protocol import commands as c
+from carousel.protocol import patterns
 from carousel.protocol.api import MAX_ROWS, Submission
 from carousel.protocol.paths import PLACEHOLDER
 from carousel.protocol.people import MAX_REASON_CHARACTERS
@@ -61,11 +63,18 @@ def check_submission(submission: Submission, catalog: Catalog) -> None:
     if reading:
         if any(len(name) > MAX_FILE_NAME_BYTES for name in (*reading.files, *reading.shared)):
             raise BadInput(f"a name or pattern may have {MAX_FILE_NAME_BYTES:,} characters at most")
-        if (wild := sum(map(has_wildcard, reading.files))) > MAX_WILDCARD_PATTERNS:
+        if (wild := sum(map(patterns.has_wildcard, reading.files))) > MAX_WILDCARD_PATTERNS:
             raise BadInput(
                 f"`files` has {wild:,} patterns with wildcards, but the limit is "
                 f"{MAX_WILDCARD_PATTERNS}. Whole names do not count"
             )
+        if not _was_accepted(submission.spec, catalog):
+            _check_patterns(reading.files)
+
+
+def _check_patterns(written: Iterable[str]) -> None:
+    for cause in filter(None, map(patterns.fault, written)):
+        raise BadInput(cause)
 
 
 def _was_accepted(spec: c.CampaignSpec, catalog: Catalog) -> bool:
@@ -77,6 +86,7 @@ def _check_destination(to: c.Destination | c.DestinationChange) -> None:
     for url in (to.url or "", *(route.url for route in to.routes or ())):
         if len(url) > MAX_FILE_NAME_BYTES:
             raise BadInput(f"a destination's `url` may have {MAX_FILE_NAME_BYTES:,} characters")
+    _check_patterns(pattern for route in to.routes or () for pattern in route.files)
     path = to.path or ""
     if len(path) > MAX_PATH_CHARACTERS or len(PLACEHOLDER.findall(path)) > MAX_PATH_PLACEHOLDERS:
         raise BadInput(

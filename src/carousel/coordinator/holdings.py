@@ -17,10 +17,11 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.errors import BadInput, NotFound
-from carousel.inputs import inventory, listings, matching, unplaced, values
+from carousel.inputs import inventory, matching, unplaced, values
 from carousel.inputs.archive import Archive, Ids, Spans
 from carousel.inputs.source import Source, shown
 from carousel.protocol.api import Coverage, InventoryQuery
+from carousel.protocol.patterns import fault_in_stars
 
 # Of a file with several readers, the last of these that holds.
 COVERAGES: tuple[Coverage, ...] = get_args(Coverage)
@@ -106,7 +107,7 @@ def _chosen(archive: Archive, query: InventoryQuery) -> Spans:
 
 
 def _matching(archive: Archive, column: str, patterns: list[str]) -> Ids:
-    for cause in filter(None, map(listings.pattern_fault, patterns)):
+    for cause in filter(None, map(fault_in_stars, patterns)):
         raise BadInput(cause)
     asked = Source("the patterns"), pl.DataFrame({"name": patterns, "line": 1}), archive
     ids, used = matching.by_name(*asked) if column == "file" else matching.by_label(*asked, column)

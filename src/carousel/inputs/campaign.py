@@ -19,7 +19,7 @@ from carousel.inputs import companions, listings, selection, values
 from carousel.inputs.document import Dictionary, Document, Keys
 from carousel.inputs.selection import Rules
 from carousel.inputs.source import Source, shown
-from carousel.protocol import destination, excuses, shell, template
+from carousel.protocol import destination, excuses, patterns, shell, template
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import (
     EXTERNAL,
@@ -116,7 +116,7 @@ def read_as_repeat(
             with_raw=inputs.with_raw,
         )
         spec = replace(spec, outputs_of=reading)
-    return spec, chosen, _double_star(document, inputs, spec.destination)
+    return spec, chosen, _pattern_fault(document, inputs, spec.destination)
 
 
 def _shared_by_all(document: Document, inputs: _Inputs) -> list[str]:
@@ -206,7 +206,7 @@ def read_routes(path: Path) -> tuple[Route, ...]:
     if not (routes := "destination" in document.data and _destination(document).get("routes")):
         raise document.error((), "it has no [[destination.routes]]")
     to = document.convert(("destination",), {"url": "", "routes": routes}, Destination)
-    if refusal := _double_star(document, _Inputs(), to):
+    if refusal := _pattern_fault(document, _Inputs(), to):
         raise refusal
     return to.routes
 
@@ -279,14 +279,16 @@ def _refuse_variable(document: Document, keys: Keys, value: object) -> None:
         raise document.error(keys, f"nothing expands {found[0]} here: write the path out")
 
 
-def _double_star(document: Document, inputs: _Inputs, to: Destination | None) -> BadInput | None:
+def _pattern_fault(document: Document, inputs: _Inputs, to: Destination | None) -> BadInput | None:
     found: dict[Keys, Sequence[str] | None] = {
         ("inputs", key): getattr(inputs, key) for key in ("datasets", "files", "shared")
     }
     for number, route in enumerate(to.routes if to else ()):
         found["destination", "routes", number, "files"] = route.files
-    for keys, patterns in found.items():
-        for cause in filter(None, map(listings.pattern_fault, patterns or ())):
+    for keys, written in found.items():
+        on_tape = keys[0] == "inputs" and not (inputs.outputs_of and keys[1] == "files")
+        fault = patterns.fault_in_stars if on_tape else patterns.fault
+        for cause in filter(None, map(fault, written or ())):
             return document.error(keys, cause)
     return None
 

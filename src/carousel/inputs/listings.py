@@ -106,15 +106,6 @@ def _hash_folders(did: str) -> str:
     return f"{digest[:2]}/{digest[2:4]}"
 
 
-def pattern_fault(pattern: str) -> str | None:
-    """Say why a new pattern is refused. In a shell `**/` may stand for no folder, but not here."""
-    if "**/" not in pattern:
-        return None
-    none, some = (shown(pattern.replace("**/", folders)) for folders in ("", "*/"))
-    cure = none if "**/*" in pattern else f"both {none} and {some}"
-    return f"{shown(pattern)} has `**`, but a single `*` matches a `/` too: write {cure}"
-
-
 def as_line(name: pl.Expr) -> pl.Expr:
     """What `read_plain` reads as this name."""
     quoted = '"' + name.str.replace_all('"', '""') + '"'

@@ -1,6 +1,5 @@
 """Matches the names in a selection to rows of the inventory."""
 
-import re
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from itertools import islice
@@ -17,6 +16,7 @@ from carousel.inputs import listings, values
 from carousel.inputs.archive import Archive, Ids, Spans
 from carousel.inputs.lookup import ABSENT, repeated, rows_of
 from carousel.inputs.source import Source, shown
+from carousel.protocol import patterns
 from carousel.protocol.base import NO_CHECKSUM
 
 T = TypeVar("T")
@@ -24,8 +24,6 @@ T = TypeVar("T")
 MAX_WILDCARD_PATTERNS = 100  # each may be a pass over every name
 THREADS = 4
 
-_WILDCARD = re.compile(r"(\*|\?|\[!?[\w.-]+\])")
-_MAYBE_WILD = r"[*?\[]"
 _URL_START = r"^[A-Za-z][A-Za-z0-9+.-]*://(?:[^?]*\?SFN=/*|[^/]*/+)"  # SRM's path follows SFN=
 
 
@@ -132,7 +130,7 @@ def by_label(
     """
     rows = rows.with_columns(values.look(rows["name"]))
     labels = rows["name"].unique()
-    if column != "dataset" or labels.str.contains(_MAYBE_WILD).any():
+    if column != "dataset" or labels.str.contains(patterns.MAYBE_WILD).any():
         looks = values.look(known := archive.labels(column))
         matched = _by_pattern(source, rows, once := looks.unique())[0]
         labels = known.filter(looks.is_in(once.filter(matched).implode()))
@@ -161,7 +159,7 @@ def by_name(
     literal = archive.rows_of(rows["name"]) if scope else archive.ids_of(rows["name"])
     used = literal != ABSENT
     whole, wild = literal[used], _wild(source, rows, used)
-    starts = (archive.starting_with(_WILDCARD.split(pattern)[0]) for pattern in wild.values())
+    starts = (archive.starting_with(patterns.literal_start(it)) for it in wild.values())
 
     def choose(ids: Ids) -> Ids:
         ids = ids[scope(ids)] if scope else ids
@@ -196,35 +194,29 @@ def _by_pattern(
 
 def _wild(source: Source, rows: pl.DataFrame, whole: NDArray[np.bool_]) -> dict[int, str]:
     """Return by row the patterns that have wildcards, and are not `whole` names."""
-    wild = np.flatnonzero(~whole & rows["name"].str.contains(_MAYBE_WILD).to_numpy())
+    wild = np.flatnonzero(~whole & rows["name"].str.contains(patterns.MAYBE_WILD).to_numpy())
     if len(wild) > MAX_WILDCARD_PATTERNS:
         cause = f"{len(wild):,} patterns, but the limit is {MAX_WILDCARD_PATTERNS}; use a list"
         raise source.error(rows["line"][0], cause)
     if not len(wild):
         return {}
-    patterns = dict(zip(wild.tolist(), values.look(rows["name"].gather(wild)), strict=True))
-    for row, pattern in patterns.items():
+    by_row = dict(zip(wild.tolist(), values.look(rows["name"].gather(wild)), strict=True))
+    for row, pattern in by_row.items():
+        if cause := patterns.fault_in_sets(pattern):
+            raise source.error(rows["line"][row], cause)
         try:
-            pl.Series([""]).str.contains(_regex(pattern))
+            pl.Series([""]).str.contains(patterns.regex(pattern))
         except pl.exceptions.ComputeError as error:
             raise source.error(rows["line"][row], f"bad pattern {shown(pattern)}") from error
-    return patterns
+    return by_row
 
 
 def _matches(wild: dict[int, str], names: pl.Series, used: NDArray[np.bool_]) -> NDArray[np.bool_]:
     """Say which names any pattern matches, and mark in `used` each pattern that matches one."""
     chosen, names = np.zeros(len(names), np.bool_), values.look(names) if wild else names
     for row, pattern in wild.items():
-        matches = names.str.contains(_regex(pattern)).to_numpy()
+        matches = names.str.contains(patterns.regex(pattern)).to_numpy()
         if matches.any():
             chosen |= matches
             used[row] = True
     return chosen
-
-
-def _regex(pattern: str) -> str:
-    """fnmatch's translation uses atomic groups, which Polars' linear-time engine lacks."""
-    pieces = _WILDCARD.split(pattern)
-    pieces[::2] = map(pl.escape_regex, pieces[::2])
-    pieces[1::2] = [{"*": ".*", "?": "."}.get(w, w.replace("!", "^")) for w in pieces[1::2]]
-    return f"^{''.join(pieces)}$"

@@ -3,12 +3,12 @@
 import re
 import struct
 from collections.abc import Sequence
-from fnmatch import fnmatchcase
 from hashlib import blake2b
 
 from carousel.errors import Conflict
 from carousel.protocol.commands import Route
 from carousel.protocol.delivery import MANIFESTS, MARKS, ListedFolder, Parcel, Target
+from carousel.protocol.patterns import matches
 
 PLACEHOLDERS = ("campaign", "task", "file", "attempt", "revision", "output_id")
 PLACEHOLDER = re.compile(r"\{([^{}]*)\}")
@@ -94,7 +94,7 @@ def shares(names: Sequence[str], routes: Sequence[Route | Target]) -> dict[str, 
         return {"": list(range(len(names)))}
     found: dict[str, list[int]] = {}
     for number, name in enumerate(names):
-        taken = [it.url for it in routes if any(fnmatchcase(name, each) for each in it.files)]
+        taken = [it.url for it in routes if any(matches(name, each) for each in it.files)]
         for url in taken or [""]:
             found.setdefault(url, []).append(number)
     return found

@@ -4,8 +4,8 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from carousel.core.interface import Commit
-from carousel.core.steps.patterns import matcher
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
+from carousel.protocol.patterns import matcher
 from carousel.protocol.worker import OutputFile, log_name
 
 

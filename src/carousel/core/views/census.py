@@ -8,7 +8,6 @@ Nothing here affects a decision.
 import heapq
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from fnmatch import fnmatchcase
 from itertools import compress, islice
 from typing import Any
 
@@ -19,6 +18,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.succession import forgotten_redo
 from carousel.core.outputs.deletion import scope
 from carousel.core.views.figures import PHASES
+from carousel.protocol import patterns
 from carousel.protocol.status import ENDED, CampaignQuery, CampaignState, CampaignStatus
 
 
@@ -89,8 +89,8 @@ class Census:
             found = [n for n in found if catalog.owner_of(campaigns[n]) == query.owner]
         if query.group is not None:
             found = [n for n in found if catalog.group_of(campaigns[n]) == query.group]
-        if {"*", "?", "["} & {*(search := query.search)}:
-            found = [n for n in found if fnmatchcase(campaigns[n].name, search)]
+        if patterns.has_wildcard(search := query.search):
+            found = [n for n in found if patterns.matches(campaigns[n].name, search)]
         elif part := search.lower():
             found = [n for n in found if part in campaigns[n].name.lower()]
         return found
