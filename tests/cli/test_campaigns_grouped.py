@@ -34,3 +34,39 @@ def test_so_must_a_step(carousel):
     assert ADVICE in carousel(
         "redo", "sum", "--name", "again", "--revision", 1, "--yes", "--", *FIRST, status=2
     )
+
+
+def test_a_number_cannot_stand_for_a_shared_file_in_a_group(carousel):
+    command, inputs = ["cat", "{input}", "{input1}", ">", "x"], {"datasets": "a", "shared": "/b/b0"}
+    grouped = carousel.campaign("dark", command, inputs | {"files_per_task": 4})
+    assert "{input1} may be the wrong file" in carousel("submit", grouped, status=2)
+    carousel("submit", carousel.campaign("dark", command, inputs))
+
+
+def test_a_task_table_must_name_all_its_inputs_too(carousel):
+    (carousel.folder / "pairs.csv").write_text("task,file\nt,/a/a0\nt,/a/a1\n")
+    inputs = {"tasks": "pairs.csv"}
+    assert ADVICE in carousel("submit", carousel.campaign("pairs", FIRST, inputs), status=2)
+    carousel("submit", carousel.campaign("pairs", FIRST, inputs | {"shared": "/a/a1"}), "--wait")
+
+
+@pytest.mark.parametrize(("paths", "status"), [("[task.input]", 3), ("list(task.inputs)", 0)])
+def test_a_function_cannot_pass_by_reading_the_first_of_a_group(carousel, paths, status):
+    name = f"function{status}"
+    (carousel.folder / "add.py").write_text(
+        f"def run(task):\n    (task.output / task.input.name).write_text(str({paths}))\n"
+    )
+    inputs, keys = {"datasets": "b", "files_per_task": 3}, {"send": "add.py", "retries": 0}
+    file = carousel.campaign(name, ["{function}", "add:run"], inputs, **keys)
+    carousel("submit", file, "--wait", status=status)
+    assert not status or "only the first of 3 inputs" in carousel("failures", name)
+
+
+def test_each_pattern_of_a_step_must_match(carousel):
+    parent(carousel, "made")
+    carousel("wait", "made")
+    assert "matches 'lgo*'" in step(carousel, "typo", "made", status=2, files=["line*", "lgo*"])
+    assert "write [!l]" in step(carousel, "typo", "made", status=2, files=["[^l]*"])
+    on_tape = carousel.campaign("typo", ALL, {"datasets": "[^a]"})
+    assert "write [!a]" in carousel("submit", on_tape, status=2)
+    step(carousel, "typo", "made", files=["line*", "[!x]og"])

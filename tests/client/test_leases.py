@@ -174,11 +174,16 @@ def test_a_tables_dataset_is_the_leases_and_no_step_mixes_two(carousel):
     table = f"task,file,dataset\na,{name},signal\nb,{name},background\n"
     (carousel.folder / "kinds.csv").write_text(table)
     submit(carousel, "kinds", inputs='tasks = "kinds.csv"')
-    leased = {lease.dataset for lease in carousel.engine.leases("kinds") if lease.commit()}
+    leased = {lease.dataset for lease in carousel.engine.leases("kinds") if lease.commit("made")}
     assert leased == {"signal", "background"}
-    for key in ('group_by = "dataset"', "files_per_task = 2"):
-        refusal = submit(carousel, "mixed", inputs=f'outputs_of = "kinds"\n{key}', status=2)
-        assert "'background' and 'signal'" in refusal
+    for step, key in (("by-set", 'group_by = "dataset"'), ("by-two", "files_per_task = 2")):
+        submit(carousel, step, inputs=f'outputs_of = "kinds"\n{key}')
+        leases = carousel.engine.leases(step)
+        read = sorted((it.dataset, it.names[0], len(it.names)) for it in leases if it.commit())
+        assert [(it[0], it[1].split("/")[1], it[2]) for it in read] == [
+            ("background", "b", 1),
+            ("signal", "a", 1),
+        ]
     submit(carousel, "mixed", inputs='outputs_of = "kinds"\ngroup_by = "all"')
 
 

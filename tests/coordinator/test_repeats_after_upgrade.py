@@ -6,7 +6,7 @@ from carousel.errors import BadInput, Conflict
 from tests.support.expected_failures import need
 from tests.support.requests import small
 
-GROUPS = "protocol.template.check_for_groups"
+GROUPS = "protocol.arity.check"
 LONG_PATH = f'destination = {{url = "FOLDER", path = "{"{task}/" * 16}{{file}}"}}'
 
 
@@ -34,7 +34,7 @@ async def test_a_repeat_is_not_refused(tmp_path, tmp_path_factory, monkeypatch, 
     async with small(tmp_path) as (_, client):
         need(await refusal())
         with monkeypatch.context() as earlier:
-            earlier.setattr(f"carousel.{check}", lambda _: None)
+            earlier.setattr(f"carousel.{check}", lambda *_: None)
             need(not await refusal())
         assert not await refusal()
         assert not (await client.submit_together([file]))[0].submitted.outcome.changed

@@ -19,7 +19,6 @@ BATCH_ROWS = 100_000
 FORMATS = (".csv", ".parquet")
 LINES = ".jsonl"  # of the manifests at a destination
 LIST_FORMATS = (*FORMATS, ".txt")
-_REMAINDER = pl.Schema({"task": pl.String, "file": pl.String})
 _FORMULA = r"^([=+\-@\t\r])"  # what a spreadsheet would run
 
 Frame = TypeVar("Frame", pl.DataFrame, pl.LazyFrame)
@@ -71,29 +70,32 @@ def write_list(names: pl.LazyFrame, path: Path) -> None:
 
 
 def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int:
-    """The manifest's part `left`, and the tasks that were skipped."""
-    tasks = 0
+    """The manifest's part `left`, and the tasks that were skipped, with any table's datasets."""
+    given = ["dataset"] * ("dataset" in pq.read_schema(manifest).names)
+    tasks, empty = 0, pl.DataFrame(schema=dict.fromkeys(["task", "file", *given], pl.String))
 
     def parts() -> Iterator[pl.DataFrame]:
         nonlocal tasks
-        yield pl.DataFrame(schema=_REMAINDER)  # an empty remainder still has its header
-        for left in _batches(manifest, ["task", "inputs"]):
+        yield empty  # an empty remainder still has its header
+        for left in _batches(manifest, ["task", "inputs", *given]):
             tasks += left.height
-            yield left.select("task", file="inputs").explode("file").cast(_REMAINDER)
+            yield left.rename({"inputs": "file"}).explode("file")
         if skipped is not None:
             names = pl.DataFrame(skipped)
             tasks += names.height
             if "inputs" in names.columns:
-                yield names.select("task", file="inputs").explode("file")
+                yield names.rename({"inputs": "file"}).explode("file")
             else:  # stored with no more than the unknown names
                 yield names.select(task="skipped:" + pl.col("name"), file="name")
 
+    # An earlier release kept no dataset for a skipped task, whose cell then stays empty.
+    filled = (pl.concat([empty, part], how="diagonal_relaxed") for part in parts())
+    alike = (part.select(empty.columns) for part in filled)
     if _is_csv(path):
-        _write_csv(map(_fit_for_csv, parts()), path)
+        _write_csv(map(_fit_for_csv, alike), path)
         return tasks
-    schema = pl.DataFrame(schema=_REMAINDER).to_arrow().schema
-    with files.replacing(path) as file, pq.ParquetWriter(file, schema) as writer:
-        for part in parts():
+    with files.replacing(path) as file, pq.ParquetWriter(file, empty.to_arrow().schema) as writer:
+        for part in alike:
             writer.write_table(part.to_arrow())
     return tasks
 

@@ -14,18 +14,30 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
-from carousel.coordinator import calls, growth, inquiries, preparation, steps, superseding, tables
+from carousel.coordinator import (
+    calls,
+    growth,
+    inquiries,
+    mixing,
+    preparation,
+    steps,
+    superseding,
+    tables,
+)
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.core.campaigns import settings
 from carousel.core.campaigns.intake import Candidate
+from carousel.core.catalog.account import is_final
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.catalog.records import Declared, Patterns
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Declared
 from carousel.core.forecast import proposal, request_proposal, step_proposal
 from carousel.errors import BadInput, Conflict, NotFound, TooLarge
 from carousel.inputs.resolve import TASKS_SCHEMA
-from carousel.protocol import destination, template
+from carousel.protocol import arity, destination, template
 from carousel.protocol.api import Submission, Submitted
+from carousel.protocol.arity import Arity
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import (
     SUPPLIER_SUFFIX,
@@ -63,15 +75,28 @@ async def _check_new_command(leading: LeaderContext, change: Amend | Redo) -> No
         scope = msgspec.structs.replace(campaign.scope, sent=names)
         await _check_command(change.command or campaign.facts.commands[-1], [], scope)
         if change.command:
-            reading, last = campaign.spec.outputs_of, campaign.facts.commands[-1]
-            await asyncio.to_thread(_check_groups, change.command, last, reading, campaign.single)
+            await asyncio.to_thread(arity.check, change.command, _arity_for_amending(campaign))
 
 
-def _check_groups(new: list[str], last: list[str], reading: Reading | None, single: bool) -> None:
-    """The rules that grouped files on tape are not kept, so there the last command tells."""
-    on_tape = not (reading or single) and any("{inputs" in word for word in last)
-    if on_tape or (reading and preparation.groups_files(reading)):
-        template.check_for_groups(new)
+def _arity_for_amending(campaign: Campaign) -> Arity:
+    """Release 0.5.0 kept no arity of a campaign on tape, so there the last command tells."""
+    root, last = campaign.root, campaign.facts.commands[-1]
+    unknown = not (root.facts.declared.arity or root.step or root.single)
+    if unknown and any("{inputs" in word for word in last):
+        return Arity(most=2)
+    return root.facts.declared.arity_under(root.spec)
+
+
+async def _check_new_label(leading: LeaderContext, change: Amend | Redo) -> None:
+    """Check a command or a destination's path that brings in `{dataset}`."""
+    path = change.destination.path if isinstance(change, Amend) and change.destination else None
+    if not mixing.names_dataset(change.command or (), path):
+        return
+    catalog, campaign = leading.catalog, leading.catalog.campaign(change.campaign)
+    there = campaign.destination
+    if not mixing.names_dataset(campaign.facts.commands[-1], there.path if there else None):
+        chain = mixing.chain_to(catalog, campaign.name, {})
+        await asyncio.to_thread(mixing.require_one_dataset, chain, catalog.files.datasets)
 
 
 async def _resolve(
@@ -80,44 +105,59 @@ async def _resolve(
     new: Mapping[str, Candidate],
     tasks: Path,
     left: Path,
-) -> tuple[Submitted, Patterns | None]:
-    """Write the submission's tasks, unless it is not accepted, and any that are left out."""
+) -> tuple[Submitted, Declared]:
+    """Write the submission's tasks, unless it is not accepted, and any that are left out. The
+    record has no blobs yet.
+    """
     spec, known = submission.spec, leading.catalog.campaign_ids
     lenient = spec.name in known and leading.catalog.campaign(spec.name).scope.lenient
+    record = Declared(0, spec, "", sample=bool(submission.sample), strict_inputs=True)
     if spec.destination:
         destination.check(spec.destination)
     if spec.outputs_of:
         await asyncio.to_thread(preparation.check_payload, spec, (), lenient)
-        if spec.name not in known and preparation.groups_files(spec.outputs_of):
-            await asyncio.to_thread(template.check_for_groups, spec.command)
-        await _check_reading(leading, spec.name, spec.outputs_of, new)
-        await steps.write_tasks(leading.catalog, spec.outputs_of, new, tasks)
-        return Submitted(accepted=True, outcome=Outcome(changed=False, message="")), None
+        if spec.name not in known:
+            await _review_step(leading, record, spec.outputs_of, new)
+        await steps.write_tasks(leading.catalog, spec.name, spec.outputs_of, new, tasks)
+        return Submitted(accepted=True, outcome=Outcome(changed=False, message="")), record
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
     try:
         work = submission, lenient, spec.name not in known, [tasks, unknown, left]
         found = await leading.ask_about_upload(preparation.resolve_tasks, upload, *work)
     finally:
         leading.uploads.settle(unknown)
+    record.patterns, record.arity, record.unmixed = found.patterns, found.arity, found.unmixed
+    if spec.name not in known and tasks.exists() and mixing.labels_results(spec):
+        listed = await asyncio.to_thread(tables.MappedTasks, tasks)
+        chain = [mixing.Link(record, listed, is_open=bool(found.patterns))]
+        await asyncio.to_thread(mixing.require_one_dataset, chain, leading.catalog.files.datasets)
     answer = Submitted(
         accepted=tasks.exists(),
         outcome=Outcome(changed=False, message=found.news),
         unknown=found.unknown,
         unknown_upload=unknown.name if found.unknown else None,
     )
-    return answer, found.patterns
+    return answer, record
 
 
-async def _check_reading(
-    leading: LeaderContext, name: str, reading: Reading, new: Mapping[str, Candidate]
+async def _review_step(
+    leading: LeaderContext, record: Declared, reading: Reading, new: Mapping[str, Candidate]
 ) -> None:
-    catalog, known = leading.catalog, leading.catalog.campaign_ids
-    if name not in known and (head := steps.head_tasks(catalog, reading.campaign, new)):
-        await asyncio.to_thread(steps.require_unmixed, *head, catalog.files.datasets, reading)
-    if reading.files and reading.campaign in known and name not in known:  # the core refuses others
+    """Check a new step against its parent, and note in its record what follows from that."""
+    catalog, spec = leading.catalog, record.spec
+    if not (chain := mixing.chain_to(catalog, reading.campaign, new)):
+        return  # the core refuses it
+    if reading.with_raw:
+        record.arity = Arity.of_step(reading, chain[-1].declared.arity or Arity())
+    await asyncio.to_thread(arity.check, spec.command, record.arity_under(spec))
+    record.unmixed = await asyncio.to_thread(
+        mixing.review_step, chain, record, catalog.files.datasets
+    )
+    if reading.files and reading.campaign in catalog.campaign_ids:
         await leading.leader.confirm()
-        pages = leading.ledger.pages(leading.catalog.campaign(reading.campaign).family)
-        await leading.offload.run(pages.rows, steps.require_a_match, pages, reading)
+        parent = leading.catalog.campaign(reading.campaign).root
+        pages, is_over = leading.ledger.pages(parent.family), is_final(parent)
+        await leading.offload.run(pages.rows, steps.require_matches, pages, reading, is_over)
 
 
 async def _supplier(
@@ -150,6 +190,8 @@ async def _as_first_submitted(leading: LeaderContext, name: str, tasks: TaskBatc
     if name not in leading.catalog.campaign_ids:
         return None
     known = leading.catalog.campaign(name)
+    if known.facts.declared.strict_inputs and bool(known.tasks.datasets) != bool(tasks.datasets):
+        return None
     same = await asyncio.to_thread(known.tasks.same_as, tasks)
     return known.facts.declared.blob if same and not known.step else None
 
@@ -173,7 +215,7 @@ async def _prepare(
     spec, supplier = submission.spec, await _supplier(leading, submission.spec)
     with leading.scratch() as tasks, leading.scratch() as left:
         work = _resolve(leading, submission, new, tasks, left)
-        answer, patterns = await calls.proving_wanted(leading, caller, work)
+        answer, record = await calls.proving_wanted(leading, caller, work)
         known = spec.name in leading.catalog.campaign_ids
         if not answer.accepted:
             if known:
@@ -187,13 +229,12 @@ async def _prepare(
         else:
             settings.check(spec, leading.engine.context.settings.pools)
             blob, batch = await leading.publish_tasks(tasks)
-        if patterns:
+        if record.patterns:
             await asyncio.to_thread(batch.make_ready, True)
         blob = await _as_first_submitted(leading, spec.name, batch) or blob
         skipped = tables.upload_rows(left) if left.exists() else 0
         skipped_blob = await _skipped_blob(leading, spec.name, left, skipped) if skipped else None
-    record = Declared(0, spec, blob, skipped, skipped_blob, patterns=patterns)
-    record.sample = bool(submission.sample)
+    record.blob, record.skipped, record.skipped_blob = blob, skipped, skipped_blob
     candidate = Candidate(record, batch)
     if supplier:
         with leading.scratch() as tasks:
@@ -294,6 +335,7 @@ async def _plan_step(
 async def command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:
     if isinstance(command, Amend | Redo):
         await _check_new_command(leading, command)
+        await _check_new_label(leading, command)
     if change := isinstance(command, Amend) and command.destination:
         if change.url is not None:
             destination.check_url(change.url)

@@ -1,11 +1,15 @@
-"""What `{dataset}` and a task table's columns stand for in each attempt."""
+"""What `{dataset}` and a task table's columns stand for in each attempt, and how many inputs a
+function must take.
+"""
 
 import numpy as np
 
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.outputs.parcels import datasets_of
+from carousel.protocol.arity import NEEDED_FIELD
 from carousel.protocol.commands import is_external
+from carousel.protocol.shell import function_of
 from carousel.protocol.worker import Attempt
 
 
@@ -16,12 +20,16 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     texts = (word for words in (*commands, campaign.spec.required_outputs) for word in words)
     wants_dataset = any("{dataset}" in word for word in texts)
     wants_dataset |= is_external(campaign.spec.command)
-    if not (wants_dataset or root.tasks.columns):
+    needed = root.facts.declared.arity_under(root.spec).needed
+    has_to_count = needed > 1 and any(map(function_of, commands))
+    if not (wants_dataset or root.tasks.columns or has_to_count):
         return
     tasks = [attempt.task for attempt in attempts]
     keys = root.versions.keys(campaign, np.array(tasks, np.int32))
     columns = {name: cells.take(keys.tolist()) for name, cells in root.tasks.columns.items()}
     if wants_dataset:
         columns["dataset"] = datasets_of(catalog, campaign, tasks)
+    if has_to_count:
+        columns[NEEDED_FIELD] = [str(needed)] * len(tasks)
     for row, attempt in enumerate(attempts):
         attempt.fields = {name: cells[row] for name, cells in columns.items()}

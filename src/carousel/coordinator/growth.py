@@ -9,16 +9,19 @@ import logging
 from pathlib import Path
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from carousel.coordinator import tables
 from carousel.coordinator.context import LeaderContext, Look
 from carousel.core.campaigns.growth import is_open
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.records import Patterns, Searched
+from carousel.core.catalog.records import Declared, Patterns, Searched
 from carousel.errors import BadInput, Conflict, Internal, TooLarge, Unavailable
 from carousel.inputs import resolve
 from carousel.inputs.archive import Archive, Ids, Version
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import ChangeCampaign, Outcome
+from carousel.protocol.patterns import with_plain_sets
 from carousel.units import count, duration
 
 log = logging.getLogger(__name__)
@@ -134,7 +137,7 @@ async def _extend(
     leading: LeaderContext, campaign: Campaign, since: Version | None, whole: bool
 ) -> tuple[str, str]:
     with leading.scratch() as path:
-        work = campaign.facts.declared.patterns, campaign.longest.inputs, since, path
+        work = _patterns_of(campaign.facts.declared), campaign.longest.inputs, since, path
         awaited = await leading.ask_archive(0, _write_piece, *work)
         left_out = f"{campaign.name} has files that wait for a shared input: {awaited}"
         if not path.exists() or (whole and awaited):
@@ -152,6 +155,12 @@ def _alarm(leading: LeaderContext, campaign: Campaign, message: str) -> None:
     )
     alarm = Alarm("files_not_taken_in", campaign.name, message, cures)
     leading.engine.context.raise_alarm(alarm)
+
+
+def _patterns_of(declared: Declared) -> Patterns | None:
+    if declared.strict_inputs or not declared.patterns:
+        return declared.patterns
+    return replace(declared.patterns, names=list(map(with_plain_sets, declared.patterns.names)))
 
 
 def _write_piece(

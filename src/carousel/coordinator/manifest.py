@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from carousel.coordinator.ledger import Pages
 from carousel.coordinator.steps import Lineage
 from carousel.core.catalog import succession
-from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.bulk import DATASET, TaskBatch
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
@@ -169,7 +169,10 @@ def _pages(
             near = pl.col("task_id").is_between(int(its.min()), int(its.max()))
             wanted.append(commits.filter(near, campaign=latest.members[place].campaign))
         found = pl.concat(wanted).rename({"campaign": "made_by_id", "task_id": "made_by_task_id"})
-        yield _with_outputs(_tasks(latest, listed, rows, names), found.collect()).to_arrow()
+        page = _with_outputs(_tasks(latest, listed, rows, names), found.collect()).to_arrow()
+        if part == "remainder" and tasks.datasets:
+            page = page.append_column(DATASET, tasks.datasets.array(rows))
+        yield page
 
 
 def _tasks(

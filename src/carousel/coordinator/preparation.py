@@ -17,10 +17,11 @@ from carousel.errors import NotFound, TooLarge
 from carousel.inputs import comparison, lookup, resolve, sample, selection
 from carousel.inputs.archive import Archive, Ids
 from carousel.inputs.unplaced import Shape
-from carousel.protocol import template
+from carousel.protocol import arity, template
 from carousel.protocol.api import MAX_DIFFERING, InventoryOutcome, InventoryRequest, Submission
+from carousel.protocol.arity import Arity
 from carousel.protocol.braces import Scope
-from carousel.protocol.commands import CampaignSpec, Reading
+from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.sizes import require_small
 from carousel.units import count as count_of
 
@@ -61,18 +62,14 @@ class Resolution(NamedTuple):
     unknown: int = 0  # how many inputs the inventory lacks
     news: str = ""  # about those
     patterns: Patterns | None = None  # of an open campaign
+    arity: Arity | None = None
+    unmixed: bool = False  # as in `Declared`
 
 
 def check_payload(spec: CampaignSpec, columns: tuple[str, ...], lenient: bool) -> None:
     """Check a campaign's command and required outputs. The longest command takes seconds."""
     scope = Scope(columns, (*spec.sent, *(Path(path).name for path in spec.send)), lenient)
     template.check(spec.command, spec.required_outputs, scope)
-
-
-def groups_files(rules: Reading | selection.Rules) -> bool:
-    """Say whether these rules may put several files in a task, shared ones aside."""
-    by_kind = isinstance(rules, Reading) and rules.group_by
-    return bool(by_kind or rules.bytes_per_task or (rules.files_per_task or 1) > 1)
 
 
 def resolve_tasks(
@@ -89,24 +86,25 @@ def resolve_tasks(
     tasks, unknown, left = paths
     schema = tables.upload_schema(upload)
     check_payload(submission.spec, selection.field_names(schema.names), lenient)
-    if is_new and groups_files(selection.rules_of(schema)):
-        template.check_for_groups(submission.spec.command)
     resolved = resolve.resolve_parts(tables.upload_parts(upload), archive, submission.skip_unknown)
     if len(resolved.tasks):
+        if is_new:
+            arity.check(submission.spec.command, resolved.arity)
         count = submission.sample
         tables.write(
             sample.sample(resolved.tasks, archive, count) if count else resolved.tasks, tasks
         )
     is_open = len(resolved.tasks) and not submission.sample and selection.rules_of(schema).open
-    found = _patterns(upload) if is_open else None
+    patterns = _patterns(upload) if is_open else None
+    found = Resolution(patterns=patterns, arity=resolved.arity, unmixed=resolved.unmixed)
     if not len(resolved.unknown):
-        return Resolution(patterns=found)
+        return found
     pq.write_table(resolved.unknown, unknown)
     news = resolve.describe_unknown(resolved.unknown, advise=not submission.skip_unknown)
     if len(resolved.skipped):
         pq.write_table(resolved.skipped, left)
         news += f"; this leaves out {count_of(len(resolved.skipped), 'task')}"
-    return Resolution(len(resolved.unknown), news, found)
+    return found._replace(unknown=len(resolved.unknown), news=news)
 
 
 def skip_the_same(first: Path, again: Path) -> bool:

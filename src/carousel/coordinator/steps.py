@@ -13,10 +13,10 @@ from numpy.typing import NDArray
 
 from carousel.coordinator import tables
 from carousel.coordinator.ledger import Pages
+from carousel.coordinator.mixing import chain_to
 from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign, Step
-from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints, ranges
 from carousel.core.catalog.succession import chain_of, through
@@ -27,87 +27,61 @@ from carousel.core.steps.selection import Selection
 from carousel.errors import BadInput, NotFound
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.commands import Reading
-from carousel.protocol.worker import LOG_NAME, log_name
+from carousel.protocol.patterns import Unmatched
+from carousel.protocol.worker import LOG_NAME, Tree, log_name
 
 MAX_EXAMPLES = 3
 NAMES_AT_ONCE = 100_000
 OUTPUTS_MEASURED = 10_000
 
 
-def head_tasks(
-    catalog: Catalog, name: str, new: Mapping[str, Candidate]
-) -> tuple[str, TaskBatch] | None:
-    """Return the name and the tasks of the campaign at the head of this one's chain, if any.
-
-    Here and below, `new` has the campaigns that come earlier in the same submission.
-    """
-    if name in catalog.campaign_ids:
-        head = head_of(catalog.campaign(name))
-        return head.name, head.tasks
-    if name not in new:
-        return None
-    if reading := new[name].record.spec.outputs_of:
-        others = {key: each for key, each in new.items() if key != name}  # it may be a cycle
-        return head_tasks(catalog, reading.campaign, others)
-    return name, new[name].tasks
-
-
 async def write_tasks(
-    catalog: Catalog, reading: Reading, new: Mapping[str, Candidate], path: Path
+    catalog: Catalog, name: str, reading: Reading, new: Mapping[str, Candidate], path: Path
 ) -> None:
-    """Write the tasks that a step declares: none, unless it reads tape too."""
+    """Write the tasks that a step declares: none, unless it reads tape too. `new` has the campaigns
+    that come earlier in the same submission.
+    """
     table = TASKS_SCHEMA.empty_table()
     if reading.with_raw and (parent := _raw_tasks(catalog, reading.campaign, new)) is not None:
-        table = await asyncio.to_thread(raw.task_list, parent, reading, catalog.files.datasets)
+        is_new = name not in catalog.campaign_ids
+        strict_inputs = is_new or catalog.campaign(name).facts.declared.strict_inputs
+        rules = catalog.files.datasets, strict_inputs
+        table = await asyncio.to_thread(raw.task_list, parent, reading, *rules)
     await asyncio.to_thread(tables.write, table, path)
 
 
 def _raw_tasks(catalog: Catalog, name: str, new: Mapping[str, Candidate]) -> TaskBatch | None:
     if name in catalog.campaign_ids:
         return raw.parent_tasks(catalog.campaign(name).root)
-    if not head_tasks(catalog, name, new):  # the core refuses a chain with no head
+    if not chain_to(catalog, name, new):  # the core refuses a chain with no head
         return None
     tasks, is_open = new[name].tasks, bool(new[name].record.patterns)
     raw.check_parent(name, reads_tape=bool(tasks.count), is_open=is_open)
     return tasks
 
 
-def require_unmixed(head: str, tasks: TaskBatch, datasets: Datasets, reading: Reading) -> None:
-    """Refuse a step that would join outputs which a task table gives different datasets."""
-    joins = reading.group_by or (reading.files_per_task or 1) > 1 or reading.bytes_per_task
-    if not joins or reading.group_by in ("input", "all") or "dataset" not in tasks.columns:
-        return
-    named = pl.Series(tasks.columns["dataset"].array(np.arange(tasks.count)))
-    pairs = pl.DataFrame(
-        {"own": datasets.numbers(tasks.inputs[tasks.offsets[:-1]]), "named": named}
-    )
-    mixed = pairs.unique().filter(pl.col("own").is_duplicated()).sort("own", "named")
-    if mixed.height:
-        (number, one), (_, other) = mixed.head(2).rows()
-        raise BadInput(
-            f"a step groups by the inventory's datasets, so within {datasets.names[number]!r} it "
-            f"would join what {head}'s task table calls {one!r} and {other!r}. Submit a campaign "
-            'for each, or write group_by = "all" if they may be joined'
-        )
-
-
-def require_a_match(pages: Pages, reading: Reading) -> None:
-    """Refuse patterns that none of the parent's outputs so far has a file for."""
-    files = pages.commits().filter(pl.col("campaign").is_in(pages.only or ()))
+def require_matches(pages: Pages, reading: Reading, parent_is_final: bool) -> None:
+    """Refuse a pattern that matches nothing in the parent's outputs. While the parent may make
+    more, one pattern that matches is enough: the step is held later if another never does.
+    """
+    commits = pages.commits().filter(pl.col("campaign").is_in(pages.only or ()))
     name, log = pl.col("files").struct.field("name"), pl.format(LOG_NAME, "attempt")
-    names = files.select("attempt", "files").explode("files").filter(name != log).select(name)
-    selection = Selection(reading)
-    examples: list[str] = []
+    names = commits.select("attempt", "files").explode("files").filter(name != log).select(name)
+    unmatched, examples = Unmatched(reading.files), list[str]()
     for some in (names.head(NAMES_AT_ONCE), names.unique()):  # mostly, the first few settle it
         for part in some.collect().to_series().to_frame().iter_slices(NAMES_AT_ONCE):
             listed = part.to_series().to_list()
-            if any(map(selection.wants, listed)):
+            if unmatched.strike_off(listed) and not (parent_is_final and unmatched.patterns):
                 return
             examples = examples or listed[:MAX_EXAMPLES]
-    if examples:
+    if len(unmatched.patterns) < len(set(reading.files)):  # empty folders come only with a file
+        for tree in commits.select(pl.col("tree").drop_nulls().unique()).collect().to_series():
+            unmatched.strike_off(Tree.decoded(tree).empty_folders)
+    if examples and unmatched.patterns:
+        patterns = " or ".join(map(repr, list(unmatched.patterns)[:MAX_EXAMPLES]))
         raise BadInput(
-            f"no output of {reading.campaign} has a file that matches "
-            f"{' or '.join(map(repr, reading.files))}; they have such as {', '.join(examples)}"
+            f"no output of {reading.campaign} has a file that matches {patterns}; they have such "
+            f"as {', '.join(examples)}"
         )
 
 

@@ -53,7 +53,7 @@ _FILE_READERS = {
     "dirac": listings.read_dirac,
 }
 _SOURCES = (*_FILE_READERS, "tasks", "datasets", "files", "outputs_of")
-_ONLY_WITH = {"columns": "tasks", "group_by": "outputs_of", "with_raw": "outputs_of"}
+_ONLY_WITH = {"columns": "tasks", "with_raw": "outputs_of"}
 _NO_ROWS = pa.table({"name": pa.array([], pa.string())})
 ANY_FOLDER = "*/"
 # An earlier number is a date without its dashes, or a count of days.
@@ -351,6 +351,14 @@ def _read_inputs(document: Document) -> _Inputs:
     if table.get("group_by", "all") not in (groupings := get_args(GroupBy)):
         cause = f"group_by is one of {', '.join(map(repr, groupings))}"
         raise document.error(("inputs", "group_by"), cause)
+    has_limit = "files_per_task" in table or "bytes_per_task" in table
+    may_group = "outputs_of" in given or (has_limit and table.get("group_by") == "dataset")
+    if "group_by" in table and not may_group:
+        cause = (
+            "'group_by' goes only with 'outputs_of', but for group_by = \"dataset\" beside "
+            "`files_per_task` or `bytes_per_task`"
+        )
+        raise document.error(("inputs", "group_by"), cause)
     for key in ("datasets", "files", "shared", "columns"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
@@ -379,7 +387,10 @@ def _beside(document: Document, name: str) -> Path:
 def _task_table(
     document: Document, file: Path, listed: Sequence[str], spec: CampaignSpec
 ) -> tuple[Source, pl.DataFrame]:
-    """Keep the columns that the command or the path uses, and those `listed` for later ones."""
+    """Keep the columns that the command or the path uses, and those `listed` for later ones.
+
+    A column `dataset` is always kept, but is a placeholder only on those terms.
+    """
     used = template.wanted_columns([*spec.command, *spec.required_outputs])
     used += ["dataset"] * bool(spec.destination and "{dataset}" in spec.destination.path)
     used += ["dataset"] * is_external(spec.command)
@@ -433,6 +444,7 @@ def _select(document: Document, inputs: _Inputs, spec: CampaignSpec) -> pa.Table
         bytes_per_task=inputs.bytes_per_task,
         shared=inputs.shared or [],
         open=inputs.open,
+        by_dataset=inputs.group_by == "dataset",
         shared_place=document.place(("inputs", "shared")) if inputs.shared else "",
     )
     return selection.pack(rules, rows)

@@ -16,17 +16,26 @@ Ids = NDArray[np.int32]
 Offsets = NDArray[np.int64]
 
 
+def keeps_datasets_apart(rules: Rules) -> bool:
+    return rules.kind == "datasets" or rules.by_dataset
+
+
+def mixes_datasets(ids: Ids, offsets: Offsets, archive: Archive) -> bool:
+    """Say whether the files of any task are of two datasets."""
+    return not np.isin(np.cumsum(_dataset_runs(ids, archive)["len"].to_numpy()), offsets).all()
+
+
 def by_rules(
     rules: Rules, ids: Ids, archive: Archive, room: int, breaks: NDArray[np.bool_] | None
 ) -> Offsets | None:
     """Where each task begins, as one does at each of `breaks`, or None if each file is a task.
-    Tasks never mix two datasets.
+    Under `keeps_datasets_apart`, a task also begins where the dataset changes.
     """
     most = rules.files_per_task or (room if rules.bytes_per_task else 1)
     if most == 1 or not len(ids):
         return None
     stops = np.minimum(np.arange(len(ids)) + most, len(ids))  # of a task that began at each file
-    if rules.kind == "datasets":
+    if keeps_datasets_apart(rules):
         counts = _dataset_runs(ids, archive)["len"].to_numpy()
         np.minimum(stops, np.cumsum(counts, dtype=np.int32).repeat(counts), out=stops)
     if breaks is not None:

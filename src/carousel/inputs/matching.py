@@ -202,8 +202,8 @@ def _wild(source: Source, rows: pl.DataFrame, whole: NDArray[np.bool_]) -> dict[
         return {}
     by_row = dict(zip(wild.tolist(), values.look(rows["name"].gather(wild)), strict=True))
     for row, pattern in by_row.items():
-        if cause := patterns.fault_in_sets(pattern):
-            raise source.error(rows["line"][row], cause)
+        if fault := patterns.fault_in_sets(pattern):
+            raise source.error(rows["line"][row], fault)
         try:
             pl.Series([""]).str.contains(patterns.regex(pattern))
         except pl.exceptions.ComputeError as error:

@@ -10,7 +10,7 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from carousel.core.catalog.bulk import FIELD, TaskBatch
+from carousel.core.catalog.bulk import DATASET, FIELD, TaskBatch
 from carousel.core.catalog.records import Patterns
 from carousel.core.plan.demand import distinct
 from carousel.errors import BadInput
@@ -21,6 +21,7 @@ from carousel.inputs.grouping import Ids
 from carousel.inputs.lookup import ABSENT
 from carousel.inputs.selection import Rules, more_inputs, unpack
 from carousel.inputs.source import Source, shown
+from carousel.protocol.arity import Arity
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 
@@ -42,6 +43,8 @@ class Resolved(NamedTuple):
     unknown: pa.Table  # every name or pattern that the inventory lacks, once
     # The tasks that are left out, since one never runs with only some of its inputs.
     skipped: pa.Table = _NONE_SKIPPED
+    arity: Arity = Arity()
+    unmixed: bool = False  # as in `Declared`
 
 
 def resolve(selection: pa.Table, inventory: pa.Table, skip_unknown: bool) -> Resolved:
@@ -81,9 +84,9 @@ def resolve_parts(parts: Iterator[pa.Table], archive: Archive, skip_unknown: boo
     if not draft.count:
         cause = describe_unknown(unknown, advise=False) if len(unknown) else source.name
         raise BadInput(f"{cause}; no task is left to run")
-    if rules.open:  # what it lacks now is not given up, but awaited
-        return Resolved(draft.tasks(), unknown)
-    return Resolved(draft.tasks(), unknown, draft.skipped())
+    # What an open campaign lacks now is not given up, but awaited.
+    tasks, skipped = draft.tasks(), _NONE_SKIPPED if rules.open else draft.skipped()
+    return Resolved(tasks, unknown, skipped, draft.arity(), draft.is_unmixed())
 
 
 def further(
@@ -100,6 +103,7 @@ def further(
         files_per_task=patterns.files_per_task,
         bytes_per_task=patterns.bytes_per_task,
         shared=patterns.shared,
+        by_dataset=patterns.by_dataset,
     )
     source, rows = Source(rules.source), pl.DataFrame({"name": patterns.names, "line": 1})
     ids = _expand(rules, source, rows, archive, since and archive.changed_since(since))[0]
@@ -121,7 +125,8 @@ class _Draft:
         self._left_out: list[pl.DataFrame] = []
         self._offsets: grouping.Offsets | None = None  # while each task has one input of its own
         self._task_names: pl.Series | None = None  # unless they are numbered
-        self._fields: list[pl.Series] = []  # the columns that are placeholders
+        self._fields: list[pl.Series] = []  # the columns that are placeholders, and any datasets
+        self._datasets: pl.DataFrame | None = None  # a table's, by task, if any task is left out
 
     @property
     def count(self) -> int:
@@ -174,7 +179,31 @@ class _Draft:
         self._leave_out(rows.filter(beside).with_columns(name=self._names(ids[beside])), known=True)
         heads, self._offsets, self._ids = grouping.by_table(self._source, rows, whole, self._fixed)
         self._task_names = rows["task"].gather(heads)
-        self._fields = [rows[x].gather(heads) for x in rows.columns if x.startswith(FIELD)]
+        kept_columns = (x for x in rows.columns if x.startswith(FIELD) or x == DATASET)
+        self._fields = [rows[x].gather(heads) for x in kept_columns]
+        for column in {DATASET, FIELD + DATASET} & {*rows.columns}:
+            if any(map(len, self._left_out)):
+                given = rows.select(pl.col("task").cast(pl.String), pl.col(column).alias(DATASET))
+                self._datasets = given.unique("task")
+
+    def arity(self) -> Arity:
+        rules = self._rules
+        if self._offsets is None:
+            return Arity(followed=bool(rules.shared))
+        counts, by_rule = np.diff(self._offsets), rules.kind != "tasks"
+        fewest, most = int(counts.min()), max(int(counts.max()), 1 + by_rule)
+        if rules.open:
+            fewest, most = 1, rules.files_per_task or MAX_INPUTS_PER_TASK
+        return Arity(fewest, most, by_rule, followed=bool(rules.shared))
+
+    def is_unmixed(self) -> bool:
+        """Without shared files the task list itself tells, so then this does not look."""
+        rules = self._rules
+        if self._offsets is None or grouping.keeps_datasets_apart(rules):
+            return True
+        if rules.open or not (rules.shared and len(self._ids)):
+            return False
+        return not grouping.mixes_datasets(self._ids, self._offsets, self._archive)
 
     def tasks(self) -> pa.Table:
         ids, fixed, count = self._ids, self._fixed, self.count
@@ -215,7 +244,11 @@ class _Draft:
         shared = [inputs.list.eval(companions.name(x, pl.element())) for x in self._rules.shared]
         inputs = pl.concat_list(inputs, *shared).list.unique(maintain_order=True)
         tasks = tasks.with_columns(inputs).select(SKIPPED_SCHEMA.names)
-        return tasks.to_arrow().cast(SKIPPED_SCHEMA)
+        table = tasks.to_arrow().cast(SKIPPED_SCHEMA)
+        if self._datasets is None:
+            return table
+        given = tasks.select("task").join(self._datasets, "task", "left", maintain_order="left")
+        return table.append_column(DATASET, given[DATASET].to_arrow().cast(pa.large_string()))
 
     def _find_companions(self, own: Ids) -> Companions | None:
         if any(map(companions.depends, self._rules.shared)):
@@ -355,7 +388,7 @@ def _groups(rules: Rules) -> bool:
 def _ordered(rules: Rules, ids: Ids, archive: Archive) -> Ids:
     """Files are grouped by name rather than by place, so that a repack does not regroup them."""
     if _groups(rules):
-        return grouping.in_order_of_names(ids, archive, by_dataset=rules.kind == "datasets")
+        return grouping.in_order_of_names(ids, archive, grouping.keeps_datasets_apart(rules))
     return ids
 
 

@@ -4,7 +4,7 @@ import numpy as np
 import polars as pl
 import pyarrow as pa
 
-from carousel.core.catalog.bulk import FIELD, TaskBatch
+from carousel.core.catalog.bulk import DATASET, FIELD, TaskBatch
 from carousel.errors import BadInput
 from carousel.inputs.archive import PART_FILES, Archive
 
@@ -45,4 +45,4 @@ def sample(tasks: pa.Table, archive: Archive, count: int) -> pa.Table:
     table = batch.table(chosen)
     for name, cells in batch.columns.items():
         table = table.append_column(FIELD + name, cells.array(chosen))
-    return table
+    return table.append_column(DATASET, batch.datasets.array(chosen)) if batch.datasets else table

@@ -13,7 +13,7 @@ import msgspec
 import polars as pl
 import pyarrow as pa
 
-from carousel.core.catalog.bulk import FIELD
+from carousel.core.catalog.bulk import DATASET, FIELD
 from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput, VersionMismatch
 from carousel.inputs import other_cells, values
@@ -48,12 +48,13 @@ class Rules(Strict, frozen=True, kw_only=True):
     shared: list[str] = []  # inputs of every task
     shared_place: str = ""  # where the campaign names them
     open: bool = False  # the patterns also take files that are added later
+    by_dataset: bool = False  # a task ends where the dataset changes, as it does for `datasets`
     as_named: bool = False  # tasks of one file keep the order of whole names, or else go by name
 
 
 def pack(rules: Rules, rows: pl.DataFrame) -> pa.Table:
     """`rows` has `name` and `line`, and may have a `scope`, `size` and `adler32`. A task table has
-    `task`, and may have `other_cells`, and columns named FIELD + a placeholder.
+    `task`, and may have `other_cells`, a DATASET, and columns named FIELD + a placeholder.
     """
     return with_rules(rows.to_arrow(compat_level=pl.CompatLevel.oldest()), rules)
 
@@ -86,7 +87,7 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
     others = {it.name for it in selection.schema if it.type == other_cells.TYPE}
     others &= other_cells.COLUMNS.keys()
     fields = [FIELD + name for name in field_names(names)]
-    others |= set(fields if rules.kind == "tasks" else ())
+    others |= set([*fields, DATASET] if rules.kind == "tasks" else ())
     if not needed <= set(names) <= needed | _OPTIONAL | others or len(set(names)) < len(names):
         raise BadInput(f"the selection must have the columns {', '.join(sorted(needed))}")
     source = Source(rules.source, rules.unit)
@@ -99,6 +100,9 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
         rows = rows.with_columns(values.text(source, rows, "task", values.MAX_LABEL_BYTES))
     for field in fields:
         rows = rows.with_columns(values.text(source, rows, field, values.MAX_LABEL_BYTES))
+    if DATASET in names:
+        cells = values.text(source, rows, DATASET, values.MAX_DATASET_BYTES, optional=True)
+        rows = rows.with_columns(cells.fill_null(""))
     if "scope" in names:
         rows = rows.with_columns(values.text(source, rows, "scope", values.MAX_LABEL_BYTES))
     if "size" in names:
@@ -129,14 +133,15 @@ def patterns_of(selection: pa.Table) -> Patterns | None:
         return None
     of: Literal["datasets", "files"] = "datasets" if rules.kind == "datasets" else "files"
     names = rows["name"].to_list()
-    return Patterns(of, names, rules.files_per_task, rules.bytes_per_task, rules.shared)
+    limits = rules.files_per_task, rules.bytes_per_task
+    return Patterns(of, names, *limits, rules.shared, rules.by_dataset)
 
 
 def read_task_table(path: Path, wanted: Sequence[str] = ()) -> tuple[Source, pl.DataFrame]:
-    """A row for each task and input, with those `wanted` columns that the table has as fields, and
-    the texts in the other columns.
+    """A row for each task and input, with those `wanted` columns that the table has as fields, any
+    column of datasets, and the texts in the other columns.
     """
-    keys = {f"{{{name}}}": name for name in wanted}
+    keys = {f"{{{name}}}": name for name in (*wanted, DATASET)}
     headings = {**TASK_COLUMNS.headings, **{key: (plain(name),) for key, name in keys.items()}}
     columns = replace(TASK_COLUMNS, headings=headings, unchecked=list(keys))
     source, cells = read_table(path, columns)
@@ -149,8 +154,10 @@ def read_task_table(path: Path, wanted: Sequence[str] = ()) -> tuple[Source, pl.
     rows = rows.with_columns(
         _field(source, cells.with_columns(task=task), key).alias(FIELD + name)
         for key, name in keys.items()
-        if key in cells.columns
+        if key in cells.columns and name in wanted
     )
+    if DATASET not in wanted and (key := f"{{{DATASET}}}") in cells.columns:
+        rows = _with_datasets(rows, _cell_texts(source, cells, key, values.MAX_DATASET_BYTES))
     others = [
         texts
         for column in cells.columns
@@ -161,13 +168,40 @@ def read_task_table(path: Path, wanted: Sequence[str] = ()) -> tuple[Source, pl.
     return source, other_cells.attach(rows, pl.concat(others)) if others else rows
 
 
-def _field(source: Source, cells: pl.DataFrame, key: str) -> pl.Series:
-    """Give each row its task's one value. Some rows of a task may leave the cell empty."""
+def _cell_texts(source: Source, cells: pl.DataFrame, key: str, max_bytes: int) -> pl.Series:
+    """Return a column as text, with null for an empty cell."""
     kind = cells.schema[key]
     if kind.is_numeric() or kind.is_temporal() or kind == pl.Boolean:
         cells = cells.with_columns(pl.col(key).cast(pl.String))
-    text = values.text(source, cells, key, values.MAX_LABEL_BYTES, optional=True)
-    rows = cells.select("line", "task", text=text.replace("", None))
+    return values.text(source, cells, key, max_bytes, optional=True).replace("", None)
+
+
+def _with_datasets(rows: pl.DataFrame, cells: pl.Series) -> pl.DataFrame:
+    """Give each row its task's dataset, or "" if the task has none or several.
+
+    If a task's rows differ, those of shared files do not count: files that several tasks read, and
+    that lead none.
+    """
+    if cells.null_count() == len(cells):
+        return rows
+
+    def agreed(texts: pl.Expr) -> pl.Expr:
+        filled = texts.drop_nulls()
+        return pl.when(filled.n_unique().over("task") == 1).then(filled.first().over("task"))
+
+    name, given = pl.col("name"), rows.with_columns(cell=cells)
+    datasets = given.select(agreed(pl.col("cell"))).to_series()
+    if datasets.has_nulls():
+        leaders = name.filter(pl.col("task").is_first_distinct()).implode()
+        own = given.with_columns(pl.when(name.is_unique() | name.is_in(leaders)).then("cell"))
+        datasets = datasets.fill_null(own.select(agreed(pl.col("cell"))).to_series())
+    return rows.with_columns(datasets.fill_null("").alias(DATASET))
+
+
+def _field(source: Source, cells: pl.DataFrame, key: str) -> pl.Series:
+    """Give each row its task's one value. Some rows of a task may leave the cell empty."""
+    text = _cell_texts(source, cells, key, values.MAX_LABEL_BYTES)
+    rows = cells.select("line", "task", text=text)
     rows = rows.with_columns(first=pl.col("text").drop_nulls().first().over("task"))
     source.refuse(
         rows, pl.col("first").is_null(), lambda row: f"task {shown(row['task'])} has no {key}"

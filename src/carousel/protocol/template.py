@@ -25,7 +25,6 @@ _SCRIPT = re.compile(r"""[\s;&|<>()$`'"]""")
 _SENT_NAME = re.compile(r"(?<![${])\{sent\}/([\w.+-]*\w)")
 _COLUMN_VARIABLE = re.compile(r"CAROUSEL_COLUMN_(\w+)", re.ASCII)
 _SHELL_VARIABLE = re.compile(r"\$(\{)?(\w+)(?(1)\})", re.ASCII)  # with no default or check
-_FIRST_VARIABLE = re.compile(r"\bCAROUSEL_INPUT\b")
 INERT = re.compile(r"[\w./+,:@%=\x80-\U0010ffff-]*")
 
 
@@ -271,25 +270,6 @@ def check(
     command: Sequence[str], required_outputs: Sequence[str], scope: Scope = NO_COLUMNS
 ) -> None:
     Template(command, required_outputs, scope).check_syntax()
-
-
-def names_further_inputs(command: Sequence[str]) -> bool:
-    """Say whether a command names any input of its task other than by `{input}`."""
-    keys = {key for word in command for key in NO_COLUMNS.keys(word)}
-    by_variable = any("CAROUSEL_INPUTS_FILE" in word for word in command)
-    return by_variable or any(x in ("inputs", "inputs_file") or NUMBERED.fullmatch(x) for x in keys)
-
-
-def check_for_groups(command: Sequence[str]) -> None:
-    """Refuse a command that would pass over all but the first of a task's grouped files."""
-    names_first = any("input" in NO_COLUMNS.keys(word) for word in command)
-    names_first |= any(_FIRST_VARIABLE.search(word) for word in command)
-    if names_first and not names_further_inputs(command):
-        raise BadInput(
-            "a task here has several files, and {input} or $CAROUSEL_INPUT is only the first, so"
-            " the others would pass for done unread. Write {inputs} for them all, or {input0} if"
-            " the first is enough"
-        )
 
 
 def wanted_columns(words: Sequence[str]) -> list[str]:

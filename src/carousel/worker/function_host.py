@@ -23,7 +23,9 @@ import sys
 import threading
 import types
 import weakref
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 # Bytes written, bytes of memory now and at the call's peak, all its CPU time, and whether it stays.
 REPLY = struct.Struct("qqqd?")
@@ -31,6 +33,7 @@ SLACK_BYTES = 64 << 20  # it ends once it holds this and twice what it did after
 PEAK_SLACK_BYTES = 1 << 20  # by which an earlier call's peak may show in a later one's
 MESSAGE_BYTES = 1 << 15  # a longer request comes as the path of a file
 COLUMN = "CAROUSEL_COLUMN_"
+NEEDED = "CAROUSEL_INPUTS_NEEDED"  # as in `Arity`
 # By the id of a class: the attribute that is true while such an object has code left to run.
 UNFINISHED = {
     id(weakref.finalize): "atexit",
@@ -40,17 +43,63 @@ UNFINISHED = {
 }
 
 
+class Inputs(list):  # type: ignore[type-arg]
+    """A task's paths, with a note of those that the function has taken."""
+
+    def __init__(self, paths: Iterable[Path]) -> None:
+        super().__init__(paths)
+        self.taken = {0}
+
+    def __getitem__(self, at: Any) -> Any:
+        found, places = super().__getitem__(at), range(len(self))[at]
+        self.taken.update(places if isinstance(places, range) else [places])
+        return found
+
+    def copy(self) -> list[Path]:
+        return self[:]  # type: ignore[no-any-return]
+
+    def pop(self, at: Any = -1) -> Any:
+        self.taken.add(max(self.taken) + 1)  # the places shift, and only their number matters
+        return super().pop(at)
+
+    def __iter__(self) -> Iterator[Path]:
+        return iter(self.copy())
+
+    def __reversed__(self) -> Iterator[Path]:
+        return reversed(self.copy())
+
+    def __add__(self, other: Any) -> Any:
+        return self.copy() + other
+
+    def __radd__(self, other: Any) -> Any:
+        return other + self.copy()
+
+    def __reduce_ex__(self, _: object) -> Any:
+        return list, (self.copy(),)
+
+
 class Task:
     """What the function is called with."""
 
     def __init__(self, env: dict[str, str], inputs: list[str]) -> None:
         self.campaign, self.name = env["CAROUSEL_CAMPAIGN"], env["CAROUSEL_TASK"]
         self.attempt = int(env["CAROUSEL_ATTEMPT"])
-        self.inputs = [Path(path) for path in inputs]
-        self.input, self.output = self.inputs[0], Path(env["CAROUSEL_OUTPUT"])
+        self._needed = min(int(env.get(NEEDED, 1)), len(inputs))
+        self.inputs: list[Path] = (Inputs if self._needed > 1 else list)(map(Path, inputs))
+        self._given, self._first = self.inputs, Path(inputs[0])
+        self.output = Path(env["CAROUSEL_OUTPUT"])
         self.sent = Path(env["CAROUSEL_SENT"]) if "CAROUSEL_SENT" in env else None
         self.columns = {key[len(COLUMN) :]: env[key] for key in env if key.startswith(COLUMN)}
         self._counters = env["CAROUSEL_COUNTERS"]
+
+    @functools.cached_property
+    def input(self) -> Path:
+        return self._first
+
+    def _passed_over_inputs(self) -> bool:
+        """Say whether the function took `input` for the only one, and left others untouched."""
+        took_few = isinstance(self._given, Inputs) and len(self._given.taken) < self._needed
+        return took_few and "input" in vars(self)
 
     def count(self, **numbers: object) -> None:
         """Add to the task's counters, as in `task.count(events=1200)`."""
@@ -220,8 +269,9 @@ def main() -> None:
             request = Path(os.fsdecode(request)).read_bytes()
         cwd, env, inputs = json.loads(request.decode())
         process.enter(cwd, env, inputs)
+        task = Task(env, inputs)
         try:
-            returned = function(Task(env, inputs))  # type: ignore[operator]
+            returned = function(task)  # type: ignore[operator]
         except SystemExit as leaving:
             if leaving.code or not isinstance(leaving.code, (int, type(None))):
                 raise
@@ -230,6 +280,13 @@ def main() -> None:
             sys.exit(f"{name} returned {returned!r:.200}. It must write its result, or raise")
         if os.getpid() != pid:
             return
+        if task._passed_over_inputs():
+            sys.exit(
+                f"{name} used task.input, which is only the first of {len(inputs)} inputs, so"
+                " others would pass for done unread. Use task.inputs for them all, or"
+                " task.inputs[0] if the first is enough"
+            )
+        del task  # what the function has left on it is to be finalized now
         resident, of_files = map(int, os.pread(sizes, 256, 0).split()[1:3])
         size_bytes = (resident - of_files) * resource.getpagesize()
         most_bytes = most_bytes or 2 * size_bytes + SLACK_BYTES

@@ -7,9 +7,10 @@ from pathlib import PurePath
 
 from carousel.errors import BadInput
 from carousel.protocol import shell
+from carousel.protocol.arity import NEEDED_FIELD
 from carousel.protocol.template import Invocation, Template, Values, check_depth
 from carousel.protocol.worker import Attempt, Payload, log_name
-from carousel.worker import shortcut
+from carousel.worker import function_host, shortcut
 from carousel.worker.container import Container, outside
 from carousel.worker.folder import COUNTERS_FILE, SCRIPT_FILE
 from carousel.worker.orders import GPUS, Order, Setup
@@ -80,6 +81,8 @@ class Program:
         }
         for column in payload.scope.columns:
             env[f"CAROUSEL_COLUMN_{column}"] = values.fields[column]
+        if NEEDED_FIELD in values.fields:
+            env[function_host.NEEDED] = values.fields[NEEDED_FIELD]
         if payload.sent:
             env["CAROUSEL_SENT"] = values.sent
         if gpus:

@@ -187,7 +187,8 @@ class Intake:
         self, record: r.Declared, tasks: TaskBatch, signature: Signature | None
     ) -> Campaign:
         context, campaigns = self._context, self._context.catalog.campaigns
-        record.at, record.strict_braces, record.shares_once = context.now, True, True
+        record.at = context.now
+        record.strict_braces = record.shares_once = record.strict_inputs = True
         if record.parent is None:
             record.needs_output = not record.spec.allow_empty_output
         else:

@@ -12,6 +12,7 @@ from carousel.core.catalog.texts import ABSENT, Chunk, Numerals, Texts, decoded
 
 NO_CARTRIDGE = -1
 FIELD = "field:"  # before the name of a column whose cells are placeholders
+DATASET = "dataset"  # the column of a task table's datasets, if they are no placeholders
 SEARCHED_INPUTS = 1 << 16  # at a time
 SIFTED_IDS = 1 << 10
 LARGE_ROWS, ROOM_ROWS = 1 << 20, 1 << 29
@@ -96,6 +97,13 @@ class Ranges:
         self.starts = np.flatnonzero(np.r_[self.count > 0, labels[1:] != labels[:-1]])
         self.labels: NDArray[np.int32] = labels[self.starts]
 
+    def numbers(self, rows: NDArray[Any]) -> NDArray[np.int32]:
+        """Return the place in `names` of each row's label."""
+        return np.asarray(self.labels[self.starts.searchsorted(rows, "right") - 1])
+
+    def array(self, rows: NDArray[Any]) -> pa.Array:
+        return pa.array(self.names, pa.large_string()).take(self.numbers(rows))
+
 
 class Places:
     """Where files are on tape, with cartridges numbered within one batch."""
@@ -151,6 +159,9 @@ class TaskBatch:
             for name in table.column_names
             if name.startswith(FIELD)
         }
+        # By key, if a task table gave them. A cell that is no placeholder may be empty.
+        given = [name for name in (FIELD + DATASET, DATASET) if name in table.column_names]
+        self.datasets = Ranges(table[given[0]]) if given else None
         # For a redo: each task's row in its root.
         self.origins = _numbers(table["origin"]) if "origin" in table.column_names else None
         # For a step that reads tape: the parent's tasks that each reads.
@@ -261,7 +272,10 @@ class TaskBatch:
             return False
         if not (self.single or np.array_equal(self.offsets, other.offsets)):
             return False
+        pairs: list[tuple[Texts | Ranges, Texts | Ranges]]
         pairs = [(cells, other.columns[name]) for name, cells in self.columns.items()]
+        if self.datasets and other.datasets:  # an earlier release kept them only as placeholders
+            pairs.append((self.datasets, other.datasets))
         pairs += [(self.names, other.names)] * (not (self.numbered and other.numbered))
         starts = range(0, self.count, LARGE_ROWS)
         parts = (np.arange(start, min(start + LARGE_ROWS, self.count)) for start in starts)

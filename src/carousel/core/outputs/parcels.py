@@ -12,6 +12,7 @@ from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.records import TaskFlag
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
+from carousel.core.catalog.task_datasets import TaskDatasets
 from carousel.core.interface import Commit
 from carousel.core.outputs.needs import Tasks
 from carousel.protocol import paths
@@ -147,7 +148,8 @@ def _went_aside(campaign: Campaign, parcel: Parcel) -> bool:
 
 
 def _add_former_datasets(catalog: Catalog, campaign: Campaign, parcel: Parcel) -> None:
-    if may_move(campaign) and "dataset" not in (root := campaign.root).tasks.columns:
+    root = campaign.root
+    if may_move(campaign) and not TaskDatasets.of(root, catalog.files.datasets).table:
         keys = root.versions.keys(campaign, np.array([parcel.key.task]))
         (first,) = root.versions.first_files(keys).tolist()
         parcel.former_datasets = catalog.files.datasets.former(first)
@@ -170,12 +172,9 @@ def seek_everywhere(catalog: Catalog, campaign: Campaign, parcel: Parcel) -> Non
 
 
 def datasets_of(catalog: Catalog, campaign: Campaign, tasks: list[int]) -> list[str]:
-    """Give each task's cell of a column `dataset`, or else the dataset of its first input."""
     root = campaign.root
     keys = root.versions.keys(campaign, np.array(tasks, np.int32))
-    if "dataset" in root.tasks.columns:
-        return root.tasks.columns["dataset"].take(keys.tolist())
-    return catalog.files.datasets.take(root.versions.first_files(keys).tolist())
+    return TaskDatasets.of(root, catalog.files.datasets).take(root, keys)
 
 
 def holders(catalog: Catalog, campaign: Campaign, task: int) -> list[str]:

@@ -24,11 +24,11 @@ from numpy.typing import NDArray
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import passes_through
-from carousel.core.catalog.datasets import Datasets
 from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.history import may_have_come_back
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.steps import COMPLETE, CUT, NONE, UNTOLD, Column, Ints, ranges
+from carousel.core.catalog.task_datasets import TaskDatasets
 from carousel.core.context import Context
 from carousel.core.plan.demand import distinct
 from carousel.core.steps import cascade
@@ -56,22 +56,22 @@ class _Group:
     size_bytes: int = 0
 
 
-def _labels(datasets: Datasets, first_files: Ints) -> Ints:
-    """Give each output a number that sorts by its dataset, and then by its first file on tape."""
-    return np.asarray(datasets.numbers(first_files).astype(np.int64) << FILE_BITS | first_files)
-
-
-def first_labels(datasets: Datasets, first_files: Ints, group_by: str) -> Ints:
-    """Return the first label of each output's span."""
-    labels = _labels(datasets, first_files)
+def first_labels(datasets: Ints, first_files: Ints, group_by: str) -> Ints:
+    """Return the first label of each output's span. Labels sort by the number of the dataset, and
+    then by the first file on tape. A span of "input" has one label.
+    """
+    labels = datasets.astype(np.int64) << FILE_BITS | first_files
     return np.asarray(labels - labels % WIDTHS[group_by])
+
+
+def _labels(datasets: TaskDatasets, root: Campaign, keys: Ints, group_by: str = "input") -> Ints:
+    return first_labels(datasets.numbers(root, keys), root.versions.first_files(keys), group_by)
 
 
 class _Index:
     """The parent's keys in the order of their labels. Building this is slow and pure."""
 
-    def __init__(self, datasets: Datasets, first_files: Ints) -> None:
-        labels = _labels(datasets, first_files)
+    def __init__(self, labels: Ints) -> None:
         self.keys = np.argsort(labels, kind="stable").astype(np.int32)
         self.labels = labels[self.keys]
 
@@ -88,7 +88,7 @@ class Former:
         self._cursor: int | None = 0  # the next key of a search for those that did not arrive
         self._search_again = self._reading = self.indexing = False
         self._groups: dict[Span, _Group] = {}
-        self._datasets = context.catalog.files.datasets  # by which those were gathered
+        self._datasets = TaskDatasets.of(campaign, context.catalog.files.datasets)  # of those
         self._sorted: _Index | None = None
         self._unsorted: dict[int, Ints] = {}  # by mark, for one look: labels due of the newer keys
         # By span and mark: a place in the index, before which all have reached that mark.
@@ -221,8 +221,9 @@ class Former:
 
     def advance(self) -> None:
         context, campaign, parent = self._context, self._campaign, self._step.parent
-        if self._datasets is not context.catalog.files.datasets:
-            self._datasets, self._sorted, self._split = context.catalog.files.datasets, None, None
+        if self._datasets.inventory is not context.catalog.files.datasets:
+            self._datasets = TaskDatasets.of(campaign, context.catalog.files.datasets)
+            self._sorted, self._split = None, None
             self._scatter()
         if (reading := campaign.spec.outputs_of) and reading is not self._selection.reading:
             self._selection.configure(reading)  # its owner may have amended the rules
@@ -296,8 +297,7 @@ class Former:
         )
         width, starts = WIDTHS[selection.group_by], [0] * len(keys)
         if selection.most_files > 1 or not self.may_cut:
-            first_files = self._versions.first_files(keys)
-            starts = first_labels(self._datasets, first_files, selection.group_by).tolist()
+            starts = _labels(self._datasets, self._step.parent, keys, selection.group_by).tolist()
         for key, start in zip(keys.tolist(), starts, strict=True):
             span = range(start, start + width)
             chosen = selection.of(known[key])
@@ -411,7 +411,7 @@ class Former:
         newest = np.arange(len(index.keys), self._versions.count, dtype=np.int32)
         tasks = step.first_readers(np.r_[index.keys[ranges(starts, ends - starts)], newest])
         tasks = distinct(tasks[tasks != NONE])
-        labels = first_labels(self._datasets, self._campaign.versions.first_files(tasks), group_by)
+        labels = _labels(self._datasets, self._campaign, tasks, group_by)
         closures = step.closure.values[tasks]
         cut = (closures == UNTOLD) & passes_through(step.parent)  # for lack of room, maybe
         if cut.any() and may_have_come_back(step.parent):  # an only task may pass for the whole
@@ -455,8 +455,8 @@ class Former:
         tasks = np.flatnonzero((step.closure.values == UNTOLD) & ~step.is_dissolved.values)
         if len(tasks) < 2:
             return []
-        files, width = self._campaign.versions.first_files(tasks), WIDTHS[selection.group_by]
-        labels = first_labels(self._datasets, files, selection.group_by)
+        labels = _labels(self._datasets, self._campaign, tasks, selection.group_by)
+        width = WIDTHS[selection.group_by]
         firsts, span, parts = np.unique(labels, return_inverse=True, return_counts=True)
         few = np.bincount(span, np.diff(step.starts.values)[tasks]) <= selection.most_files
         small = np.bincount(span, step.size.values[tasks]) <= selection.most_bytes
@@ -480,7 +480,8 @@ class Former:
         if not self._parent_grows:
             return True
         if above := self._above:
-            return above._parent_has_all(span) and above._has_reached(span, PASSED)
+            same_labels = (above._datasets.table is None) == (self._datasets.table is None)
+            return same_labels and above._parent_has_all(span) and above._has_reached(span, PASSED)
         return len(span) == 1  # an open campaign takes each file in only once
 
     def _index(self) -> _Index | None:
@@ -489,14 +490,14 @@ class Former:
         if self._sorted and count - len(self._sorted.keys) <= MAX_UNSORTED_KEYS:
             return self._sorted
         if not self.indexing:
-            self.indexing, versions, datasets = True, self._versions, self._datasets
+            self.indexing, parent, datasets = True, self._step.parent, self._datasets
             self._context.run(
-                lambda: _Index(datasets, versions.first_files(np.arange(count, dtype=np.int32))),
+                lambda: _Index(_labels(datasets, parent, np.arange(count, dtype=np.int32))),
                 partial(self._indexed, datasets),
             )
         return None
 
-    def _indexed(self, datasets: Datasets, index: _Index) -> None:
+    def _indexed(self, datasets: TaskDatasets, index: _Index) -> None:
         self._sorted, self.indexing = index if datasets is self._datasets else None, False
         self.parent_changed()
 
@@ -516,8 +517,8 @@ class Former:
             return bool(at >= end)
         if mark not in self._unsorted:
             newest = np.arange(len(index.keys), self._versions.count, dtype=np.int32)
-            files = self._versions.first_files(newest[self._due(newest, mark)])
-            self._unsorted[mark] = np.sort(_labels(self._datasets, files))
+            due_keys = newest[self._due(newest, mark)]
+            self._unsorted[mark] = np.sort(_labels(self._datasets, self._step.parent, due_keys))
         start, end = self._unsorted[mark].searchsorted([span.start, span.stop]).tolist()
         return bool(start == end)
 

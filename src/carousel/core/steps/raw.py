@@ -20,7 +20,7 @@ import numpy as np
 import polars as pl
 import pyarrow as pa
 
-from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.catalog.bulk import DATASET, TaskBatch
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.datasets import Datasets
@@ -71,10 +71,13 @@ def claiming_from(step: Campaign) -> list[str]:
     return [step.name] * has_claims + [n for later in step.readers for n in claiming_from(later)]
 
 
-def task_list(parent: TaskBatch, reading: Reading, datasets: Datasets) -> pa.Table:
-    """Return the step's tasks: the `files` of each, and the parent's keys that are its `sources`.
-    This is slow and pure.
+def task_list(
+    parent: TaskBatch, reading: Reading, inventory: Datasets, strict_inputs: bool = True
+) -> pa.Table:
+    """Return the step's tasks: the `files` of each, the parent's keys that are its `sources`, and
+    any dataset that a task table gave it. This is slow and pure.
     """
+    given = parent.datasets if strict_inputs else None
     if reading.files_per_task or reading.bytes_per_task:
         raise BadInput(
             f"with_raw gives a task for each task of {reading.campaign}, or for each group: "
@@ -82,7 +85,10 @@ def task_list(parent: TaskBatch, reading: Reading, datasets: Datasets) -> pa.Tab
         )
     keys, starts = np.arange(parent.count, dtype=np.int32), np.arange(parent.count + 1)
     if reading.group_by:
-        labels = first_labels(datasets, parent.inputs[parent.offsets[:-1]], reading.group_by)
+        firsts = parent.inputs[parent.offsets[:-1]]
+        by_table = given if reading.group_by == "dataset" else None
+        numbers = by_table.numbers(keys) if by_table else inventory.numbers(firsts)
+        labels = first_labels(numbers, firsts, reading.group_by)
         keys = np.argsort(labels, kind="stable").astype(np.int32)
         starts = np.flatnonzero(np.diff(labels[keys], prepend=-1, append=-1))
     starts = starts[: reading.sample and reading.sample + 1]
@@ -98,7 +104,8 @@ def task_list(parent: TaskBatch, reading: Reading, datasets: Datasets) -> pa.Tab
             f"limit is {MAX_INPUTS_PER_TASK:,}: make its groups, or the parent's tasks, smaller"
         )
     sources = pa.LargeListArray.from_arrays(starts, keys)
-    return pa.table({"files": files.to_arrow(), "sources": sources})
+    table = pa.table({"files": files.to_arrow(), "sources": sources})
+    return table.append_column(DATASET, given.array(keys[starts[:-1]])) if given else table
 
 
 def prospects(step: Step, keys: Ints, kept_out: Collection[Campaign]) -> Ints:

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from carousel.core.catalog.records.base import Phase, Record
+from carousel.protocol.arity import Arity
 from carousel.protocol.commands import CampaignSpec, Redo
 
 
@@ -16,6 +17,7 @@ class Patterns(msgspec.Struct, frozen=True):
     files_per_task: int | None
     bytes_per_task: int | None
     shared: list[str]
+    by_dataset: bool = False  # a task of `files` ends where the dataset changes
 
 
 class Declared(Record):
@@ -36,6 +38,18 @@ class Declared(Record):
     enclosed: bytes = b""  # a short task list itself. `blob` is then only its checksum
     redo_digest: bytes = b""  # for a redo: as in `StepRedone`
     shares_once: bool = False  # without it, a step gets its parent's shared files a second time
+    # Without it, it is from release 0.5.0 or earlier: a step goes by the inventory's datasets and
+    # has patterns that need not match, and an open campaign's patterns have `with_plain_sets`.
+    strict_inputs: bool = False
+    arity: Arity | None = None  # of a root that reads tape, from the same release on
+    unmixed: bool = False  # it is known that no task's own inputs span two datasets
+
+    def arity_under(self, spec: CampaignSpec) -> Arity:
+        """For a root with these settings. A step's follows from its rules, which may be amended."""
+        reading = spec.outputs_of
+        if reading and not reading.with_raw:
+            return Arity.of_step(reading, Arity())
+        return self.arity or Arity()
 
 
 class TasksListed(Record):

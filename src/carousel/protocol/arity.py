@@ -1,0 +1,66 @@
+"""How many inputs a campaign's tasks have, and whether a command accounts for them."""
+
+import re
+from collections.abc import Sequence
+
+import msgspec
+
+from carousel.errors import BadInput
+from carousel.protocol.braces import NUMBERED, Scope
+from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
+
+NEEDED_FIELD = "inputs needed"  # of the attempts of a function. No column has such a name
+
+_FIRST_VARIABLE = re.compile(r"\bCAROUSEL_INPUT\b")
+
+
+class Arity(msgspec.Struct, frozen=True, array_like=True):
+    """A task's own inputs come first. Shared files, or the outputs of `with_raw`, follow them."""
+
+    fewest: int = 1  # own inputs of any task
+    most: int = 1
+    by_rule: bool = False  # they were grouped by a rule, and not listed in a task table
+    followed: bool = False  # each task has further inputs
+    by_outputs: bool = False  # some of those are a parent's outputs, which must be read too
+
+    @classmethod
+    def of_step(cls, reading: Reading, parent: "Arity") -> "Arity":
+        """The parent's matters only with `with_raw`."""
+        if reading.with_raw:
+            raw = cls(1, MAX_INPUTS_PER_TASK, by_rule=True) if reading.group_by else parent
+            return msgspec.structs.replace(raw, followed=True, by_outputs=True)
+        unlimited = MAX_INPUTS_PER_TASK if reading.group_by or reading.bytes_per_task else 1
+        return cls(1, reading.files_per_task or unlimited, True, bool(reading.shared))
+
+    @property
+    def shifts(self) -> bool:
+        """Say whether grouping has moved the further inputs to higher numbers."""
+        return self.by_rule and self.followed and self.most > 1
+
+    @property
+    def needed(self) -> int:
+        """Count the inputs that a program must name, if it calls the first one `input`."""
+        return self.most + (self.shifts or self.by_outputs)
+
+
+def check(command: Sequence[str], arity: Arity) -> None:
+    """Refuse a command that would pass over inputs, or take a grouped file for a shared one."""
+    keys = {key for word in command for key in Scope().keys(word)}
+    numbers = {int(match[1]) for match in map(NUMBERED.fullmatch, keys) if match}
+    names_first = "input" in keys or any(map(_FIRST_VARIABLE.search, command))
+    names_all = not keys.isdisjoint(("inputs", "inputs_file"))
+    names_all |= any("CAROUSEL_INPUTS_FILE" in word for word in command)
+    highest = max(numbers, default=0)
+    if arity.shifts and highest and not arity.fewest == arity.most <= highest:
+        further = "the parent's outputs" if arity.by_outputs else "the shared files"
+        raise BadInput(
+            f"a task here has up to {arity.most:,} files of its own before {further}, so"
+            f" {{input{highest}}} may be the wrong file. Use {{inputs}} or {{inputs_file}}, which"
+            f" have {further} last"
+        )
+    if names_first and not names_all and len(numbers | {0}) < arity.needed:
+        raise BadInput(
+            "a task here has several files, and {input} or $CAROUSEL_INPUT is only the first, so"
+            " others would pass for done unread. Write {inputs} for them all, or {input0} if the"
+            " program finds the others by itself or does not need them"
+        )

@@ -1,0 +1,46 @@
+"""Which commands account for all the inputs of their tasks."""
+
+import pytest
+
+from carousel.errors import BadInput
+from carousel.protocol.arity import Arity, check
+from carousel.protocol.commands import Reading
+
+SHARED, PAIRS, TABLE = Arity(followed=True), Arity(2, 2, True), Arity(2, 3)
+FOURS, UNEVEN = Arity(4, 4, True, True), Arity(3, 4, True, True)
+RAW = Reading(campaign="a", with_raw=True)
+UNREAD, SHIFTED = "would pass for done unread", "may be the wrong file"
+
+
+@pytest.mark.parametrize(
+    ("script", "arity", "refusal"),
+    [
+        ("{input}", SHARED, None),
+        ("{input} {input1}", SHARED, None),
+        ("{input} {input1}", PAIRS, None),
+        ("{input} {input0}", PAIRS, UNREAD),
+        ("$CAROUSEL_INPUT", PAIRS, UNREAD),
+        ("{input} $CAROUSEL_INPUTS_FILE", PAIRS, None),
+        ("{input}", TABLE, UNREAD),
+        ("{input} {input1}", TABLE, UNREAD),
+        ("{input0}", TABLE, None),
+        ("{input} {inputs}", TABLE, None),
+        ("{input} {input1}", FOURS, SHIFTED),
+        ("{input0} {input1}", FOURS, SHIFTED),
+        ("{inputs} {input1}", FOURS, SHIFTED),
+        ("{input} {input4}", FOURS, UNREAD),
+        ("{inputs} {input4}", FOURS, None),
+        ("{inputs} {input4}", UNEVEN, SHIFTED),
+        ("{input}", Arity.of_step(RAW, Arity()), UNREAD),
+        ("{input} {input1}", Arity.of_step(RAW, Arity()), None),
+        ("{input} {input1}", Arity.of_step(RAW, PAIRS), SHIFTED),
+        ("{input} {input1}", Arity.of_step(Reading(campaign="a", group_by="all"), PAIRS), UNREAD),
+        ("{input} {input1}", Arity.of_step(Reading(campaign="a", shared=["/b"]), PAIRS), None),
+    ],
+)
+def test_a_command_is_refused_only_if_it_passes_over_or_mistakes_inputs(script, arity, refusal):
+    if refusal is None:
+        check(["cat", *script.split()], arity)
+    else:
+        with pytest.raises(BadInput, match=refusal):
+            check(["cat", *script.split()], arity)
