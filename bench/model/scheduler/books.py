@@ -5,11 +5,17 @@ from pathlib import Path
 
 from scheduler.state import MINOR, OWED, READING, STAGED, TAPE, Campaign, State, Task
 
+SPARE = 1 / 16  # of the cap: the most that is kept of files that may be evicted
+
 
 class Books(State):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
         self.guests: set[int] = set()
+        self.loans: dict[int, Campaign] = {}  # file -> the request for which it was booked
+        self.users: Counter[int] = Counter()  # file -> its open, unfinished readers
+        self.spare: dict[int, None] = {}  # loans that may be evicted, longest unused first
+        self.spare_bytes = 0
         self.debts: dict[int, dict[int, list[Campaign]]] = defaultdict(dict)
         self.owed_since = [0.0] * self.cartridges
         self.fronts: set[int] = set()  # debts that are leads
@@ -50,7 +56,11 @@ class Books(State):
         self.leave_line(task, in_turn)
         if task.missing:
             self.count_unready(task, 1)
+        else:
+            self.make_ready(task)
         for file in task.inputs:
+            self.users[file] += 1
+            self.count_spare(file, False)
             if self.state[file] == TAPE:
                 self.book(file, sponsor, in_turn, guest)
             if self.state[file] == OWED:
@@ -58,7 +68,6 @@ class Books(State):
                     self.owe(file, c, task.weight / task.missing)
                 if file in task.leads:
                     self.fronts.add(file)
-        self.count_stalled(task.campaign)
 
     def book(self, file: int, sponsor: Campaign, in_turn: bool, guest: bool) -> None:
         size, owners, cartridge = self.size[file], self.owners[file], self.cartridge[file]
@@ -72,6 +81,9 @@ class Books(State):
             self.count_ahead(file, True)
         if guest:
             self.guests.add(file)
+        if self.is_request(sponsor) and file in sponsor.claims:
+            self.loans[file] = sponsor
+            sponsor.group.lent += size
         for c in owners:
             c.held += size
             c.unread -= size
@@ -79,10 +91,17 @@ class Books(State):
             c.pinned += size * (c.pending[file] > 0 and not guest)
         for task in self.readers[file]:
             task.unbooked -= 1
-            if not task.open and not task.unbooked:
+            if task.open:
+                continue
+            if not task.unbooked and not self.declines(task.campaign, sponsor):
                 self.mark_open(task, sponsor, in_turn=False, guest=False)
-            elif not task.open and self.pending[file] <= 1 / MINOR:
+            elif task.linked and self.pending[file] <= 1 / MINOR:
                 task.campaign.pinning[task] = None
+
+    def declines(self, c: Campaign, sponsor: Campaign) -> bool:
+        """Returns whether the campaign leaves a task unopened whose inputs a request has booked."""
+        lent = c.lends and c is not sponsor and self.is_request(sponsor)
+        return lent and self.is_backed_up(c, 1 / 2)
 
     def owe(self, file: int, c: Campaign, gain: float) -> None:
         files = c.owed.setdefault(cartridge := self.cartridge[file], {})
@@ -107,23 +126,68 @@ class Books(State):
         c.left -= 1
         for file in task.inputs:
             c.claims[file] -= 1
+            self.users[file] -= 1
             if not c.claims[file]:
                 del c.claims[file]
                 self.count_claim(c, file, -1)
-                self.release(file)
+            self.release(file)
         if not c.left:
+            c.group.promised -= c.promised
             c.ticket = 0
             self.linked.pop(c, None)
             self.levels -= Counter([c.terms.priority])
 
     def release(self, file: int) -> None:
-        if self.owners[file] or self.state[file] == READING:
-            return
+        """Frees the file if nobody claims it, and notes it as spare if it may be evicted."""
+        if self.owners[file]:
+            self.count_spare(file, self.may_evict(file))
+        elif self.state[file] != READING:
+            self.unbook(file)
+            del self.readers[file], self.owners[file], self.users[file]
+
+    def unbook(self, file: int) -> None:
         if self.state[file] == OWED:
             self.settle(file)
         if self.state[file] == STAGED:
-            self.remove(file)
+            self.remove(file, "evicted" if self.owners[file] else "released")
         self.booked -= self.size[file] * (self.state[file] != TAPE)
         self.state[file] = TAPE
         self.guests.discard(file)
-        del self.readers[file], self.owners[file]
+        self.end_loan(file)
+
+    def end_loan(self, file: int) -> None:
+        self.count_spare(file, False)
+        if sponsor := self.loans.pop(file, None):
+            sponsor.group.lent -= self.size[file]
+
+    def may_evict(self, file: int) -> bool:
+        if file not in self.loans or self.users[file] or self.state[file] != STAGED:
+            return False
+        return all(c.lends and c is not self.loans[file] for c in self.owners[file])
+
+    def count_spare(self, file: int, spare: bool) -> None:
+        if spare != (file in self.spare):
+            self.spare_bytes += self.size[file] if spare else -self.size[file]
+            self.spare.setdefault(file) if spare else self.spare.pop(file)
+
+    def evict_spare_files(self) -> None:
+        while self.spare_bytes > min(SPARE * self.cap, self.cap - self.booked):
+            self.count_spare(file := next(iter(self.spare)), False)
+            if self.may_evict(file):
+                self.evict(file)
+
+    def evict(self, file: int) -> None:
+        size, owners = self.size[file], self.owners[file]
+        self.unread += size
+        self.pinned -= size * (self.pending[file] > 0)
+        if not self.promised[file]:
+            self.count_ahead(file, False)
+        for c in owners:
+            c.held -= size
+            c.unread += size
+            c.shared += size * (len(owners) > 1)
+            c.pinned -= size * (c.pending[file] > 0 and file not in self.guests)
+        for task in self.readers[file]:
+            task.unbooked += 1
+            task.missing += 1
+        self.unbook(file)

@@ -236,7 +236,7 @@ class Drives(State):
         self.state[file] = STAGED
         for task in self.readers[file]:
             task.missing -= 1
-            if not task.missing and not task.done:
+            if task.open and not task.missing and not task.done:
                 self.count_unready(task, -1)
                 self.make_ready(task)
         self.release(file)

@@ -1,14 +1,29 @@
 """The line of linked tasks that is known to fit, and the campaigns that enter and leave it."""
 
 import math
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from pathlib import Path
 
 import numpy as np
 from world import Declaration
 
 from scheduler.slots import BREAKER
-from scheduler.state import DAY, HOUR, SMALL, STAGED, TAPE, TICK_S, Campaign, Group, State, Task
+from scheduler.state import (
+    DAY,
+    HOUR,
+    REQUEST,
+    STAGED,
+    TAPE,
+    TICK_S,
+    TRIES,
+    Account,
+    Campaign,
+    Group,
+    State,
+    Task,
+)
+
+REDRAW_S = 3 * HOUR  # between two new lines for queued campaigns
 
 
 class Line(State):
@@ -23,50 +38,69 @@ class Line(State):
         self.entrance: deque[Campaign] = deque()
         self.spans: dict[Campaign, int] = {}  # rows of the trace
         self.redraw_s = 0.0
+        self.accounts: dict[tuple[object, ...], Account] = defaultdict(Account)
 
     def arrived(self, declaration: Declaration) -> None:
         options = self.options[declaration.name]
         group, aside = options.get("group", "production"), options.get("may_step_aside", False)
-        c = Campaign(declaration, self.groups.setdefault(group, Group(None)), aside, self.now)
+        lends = self.all_chose or options.get("keep_for") == "started"
+        group = self.groups.setdefault(group, Group(None))
+        c = Campaign(declaration, group, aside, self.now, lends)
         c.tasks = self.describe(c)
         c.volume = sum(task.weight for task in c.tasks)
         c.line = deque(task for task in c.tasks if task.linked)
-        if not self.admit(c):
+        if self.is_request(c):
+            c.account = self.accounts[group, declaration.priority, *declaration.pools]
+        if not self.append(c) and (self.is_request(c) or not self.redraw([c])):
             self.entrance.append(c)
 
-    def admit(self, c: Campaign) -> bool:
-        """A small campaign is promised its room at the end of the line. Others need a new line."""
+    def admit_queued(self) -> None:
+        """Tries a few at the line's end. Then, now and then, a new line for the longest queued."""
+        for _ in range(min(TRIES, len(self.entrance))):
+            if not self.append(c := self.entrance.popleft()):
+                self.entrance.append(c)
+        if self.entrance and self.now >= self.redraw_s:
+            self.redraw_s, first = self.now + REDRAW_S, self.entrance[0]
+            alike = [c for c in self.entrance if c.account is first.account]
+            if self.redraw(alike):
+                self.entrance = deque(c for c in self.entrance if c.account is not first.account)
+
+    def append(self, c: Campaign) -> bool:
+        """Promises a request its files, at the line's end. Its group's promises count twice."""
         files = [file for task in c.line for file in task.inputs]
         need = sum(self.size[file] for file in set(files) if file not in self.ahead)
-        small = need <= SMALL * self.cap
-        if small and self.ahead_bytes + self.width() + need <= self.cap:
-            self.promised.update(files)
-            self.line.extend(c.line)
-            for file in files:
-                self.count_ahead(file, True)
-            self.activate(c)
-            return True
-        if (small and self.now < c.since + DAY / 4) or c.since < self.now < self.redraw_s:
+        spare = self.cap - self.ahead_bytes - self.width() - c.group.promised
+        if need and need > min(spare, REQUEST * self.cap):
             return False
-        members = [*self.linked, c]
+        c.promised = need
+        c.group.promised += need
+        self.promised.update(files)
+        self.line.extend(c.line)
+        for file in files:
+            self.count_ahead(file, True)
+        self.activate(c)
+        return True
+
+    def redraw(self, newcomers: list[Campaign]) -> bool:
+        """Admits the newcomers, if a new line of all linked tasks fits beside the pins."""
+        members = [*self.linked, *newcomers]
         tasks = [t for m in members for t in (*m.skipped, *m.line) if not t.open]
-        stay = {t for t in tasks if t.turn == math.inf and t.campaign is not c and not small}
-        line, widths = self.draw_line([task for task in tasks if task not in stay])
-        promised = Counter(file for task in stay for file in task.inputs)
-        unopened = (t for t in line if any(self.state[file] == TAPE for file in t.inputs))
-        ahead = {f for t in unopened for f in t.inputs if self.state[f] != TAPE}.union(promised)
+        line, widths = self.draw_line(tasks)
+        ahead = {file for task in line for file in task.inputs if self.state[file] != TAPE}
         ahead_bytes = sum(self.size[file] for file in ahead)
         if ahead_bytes + widths[0] > self.cap:
-            self.redraw_s = self.now + DAY / 8
             return False
-        self.line, self.widths = deque(line + [task for task in tasks if task in stay]), widths
-        self.promised, self.ahead, self.ahead_bytes = promised, ahead, ahead_bytes
+        self.line, self.widths = deque(line), widths
+        self.promised, self.ahead, self.ahead_bytes = Counter(), ahead, ahead_bytes
         for turn, task in enumerate(line):
             task.turn = turn
         self.rank_cartridges(line)
-        self.activate(c)
+        for c in newcomers:
+            self.activate(c)
         for m in members:
+            m.group.promised -= m.promised
             m.line, m.skipped = deque(sorted((*m.skipped, *m.line), key=lambda t: t.turn)), []
+            m.promised = 0
             self.lay_route(m)
         return True
 
@@ -90,8 +124,6 @@ class Line(State):
         for task in c.tasks:
             if not task.unbooked:
                 self.mark_open(task, c, in_turn=False, guest=False)
-                if not task.missing:
-                    self.make_ready(task)
             elif task.unbooked < len(task.inputs):
                 c.pinning[task] = None
         self.lay_route(c)
@@ -102,11 +134,14 @@ class Line(State):
         name, since, _ = self._log["active"][self.spans[c]]
         self._log["active"][self.spans[c]] = name, since, self.now
         tasks = [task for task in c.tasks if not task.done]
+        for file in (file for file in c.claims if self.loans.get(file) is c):
+            self.end_loan(file)
         while c.ready:
             self.take_ready(c)
         for task in tasks:
             if not task.open:
                 self.leave_line(task, False)
+                self.users.update(task.inputs)
             elif task.missing:
                 self.count_unready(task, -1)
         for task in tasks:

@@ -4,17 +4,16 @@ from collections import deque
 from itertools import islice
 from pathlib import Path
 
-from scheduler.state import IDLE, SMALL, TAPE, TRIES, Campaign, Obstacle, State, Task
+from scheduler.state import IDLE, REQUEST, SMALL, TAPE, TRIES, Campaign, Obstacle, State, Task
 
 BACKLOG = 1 / 3  # of the working room: what one campaign may have waiting for slots
 WINDOW = 16  # times the free room: what one campaign may hold
 CAUTION = 4  # bytes to commit, for each in the others' backlogs, to earn the free room once
 PINS = 1 / 3  # of the room that pins and backlogs leave: the pins that a sweep may make
-REQUEST = 1 / 3
 CEILING = 7 / 8
 TOP = 15 / 16
 PINNED = 3 / 4
-GROUP = 1 / 4
+OWN = 1 / 4
 WAITING = 1 / 2
 SHARERS = 0
 START = 1 / 2
@@ -55,19 +54,15 @@ class Room(State):
 
     def is_backed_up(self, c: Campaign, part: float) -> bool:
         room = min(self.cap - self.booked + self.unready, self.cap - self.pinned - self.backlog)
-        if self.is_request(c) and not self.is_stalled(c):
-            return c.backlog > part * room
-        if self.is_request(c):
-            return c.group.stalled > part * GROUP * room
-        earned = BACKLOG * min(1, START + c.committed / self.cap)
+        earned = BACKLOG * min(1, START + c.account.committed / self.cap)
         if SHARERS and c.opened and self.waiting(c) > WAITING * self.cap * SHARERS:
             return True
-        return c.backlog > max(0, part * earned * room)
+        return c.account.backlog > max(0, part * earned * room)
 
     def is_full(self, c: Campaign, free: int, part: float) -> bool:
         if self.is_request(c):
             return self.is_backed_up(c, part)
-        earned = (free / 2 + c.committed) / (CAUTION * (self.backlog - c.backlog) + 1)
+        earned = (free / 2 + c.account.committed) / (CAUTION * (self.backlog - c.backlog) + 1)
         over = c.held - c.pinned > min(WINDOW, earned) * free or not self.room_for(c)
         return c.opened > 0 and (over or self.is_backed_up(c, part))
 
@@ -76,8 +71,11 @@ class Room(State):
 
     def fits(self, c: Campaign, other: Campaign) -> bool:
         """Whether all that `c` could ever leave on disk for `other` has room."""
+        if other.lends and c is not other and self.is_request(c):
+            return True
         left, ceiling = min(c.shared, other.shared), FITS
         if self.is_request(c) and not self.is_stalled(c):
+            left += OWN * c.group.lent
             ceiling = TOP if self.weight(c) > self.weight(other) else CEILING
             if other in self.linked and self.pinned + left > PINNED * self.cap:
                 return False
@@ -123,6 +121,8 @@ class Room(State):
     ) -> Obstacle | None:
         if not (obstacle := self.obstacle(task, welcome)):
             in_turn = task is self.first(self.line)
+            for file in () if self.is_request(sponsor) else task.inputs:
+                self.end_loan(file)
             self.mark_open(task, sponsor, in_turn, guest or self.is_request(sponsor))
             if self.starved and self.starved[0] is task.campaign:
                 self.starved = None

@@ -10,7 +10,7 @@ from scheduler.line import Line
 from scheduler.ordering import Ordering
 from scheduler.room import Room
 from scheduler.slots import Slots
-from scheduler.state import DAY, TICK_S, TRIES
+from scheduler.state import TICK_S
 from scheduler.turns import Turns
 from scheduler.visits import Visits
 
@@ -28,13 +28,10 @@ class Scheduler(Books, Line, Room, Slots, Ordering, Turns, Visits, Drives):
 
     def tick(self) -> None:
         self.update_shares()
-        for pool, up in self.uptime.items():
-            self.uptime[pool] += (self.pool_is_up(pool) - up) * TICK_S / DAY / 2
+        self.update_pools()
         if self.starved and self.now - self.starved[2] > 2 * TICK_S:
             self.starved = None
-        for _ in range(min(TRIES, len(self.entrance))):
-            if not self.admit(c := self.entrance.popleft()):
-                self.entrance.append(c)
+        self.admit_queued()
         while self.in_the_way:
             c = self.in_the_way.popitem()[0]
             if c.left and self.is_stalled(c) and any(map(self.drive_is_up, self.idle)):
@@ -46,5 +43,6 @@ class Scheduler(Books, Line, Room, Slots, Ordering, Turns, Visits, Drives):
             self.at(self.now + TICK_S, self.tick)
 
     def decide(self) -> None:
+        self.evict_spare_files()
         self.assign_drives()
         self.dispatch()

@@ -14,7 +14,8 @@ from scheduler.drive_state import CampaignTurns, GroupTurns
 
 HOUR, DAY = 3_600, 86_400
 IDLE = 3 / 4  # of the cap: no exception takes pins and backlogs past this
-SMALL = 1 / 8  # of the cap: a smaller campaign joins the end of the line
+SMALL = 1 / 8  # of the cap
+REQUEST = 1 / 3  # of the cap: a campaign with less input is a request
 MINOR = 1 / 16  # of a task's largest input, in bytes per reader: a smaller one does not lead
 TICK_S, RETRY_S, TRIES = 600, 60, 8  # housekeeping, and the bound on every search
 STRAGGLER = 3  # times the usual run time: the attempt gets a duplicate
@@ -25,7 +26,20 @@ TAPE, OWED, READING, STAGED = range(4)
 @dataclass(eq=False, slots=True)
 class Group(GroupTurns):
     share: float | None
-    stalled: int = 0  # the bytes that its stalled requests hold
+    lent: int = 0  # bytes booked for its requests that are still booked
+    promised: int = 0  # bytes promised to its requests since the line was drawn
+    running: Counter[str] = field(default_factory=Counter)  # attempts, by pool
+    slot_use: dict[str, float] = field(default_factory=dict)  # its part of each over the last day
+
+
+@dataclass(eq=False, slots=True)
+class Account:
+    """A production has an account of its own. The requests of one group that have the same pools
+    and priority share an account, so that a flood of requests is limited like one campaign.
+    """
+
+    backlog: int = 0
+    committed: int = 0
 
 
 @dataclass(eq=False, slots=True)
@@ -34,6 +48,8 @@ class Campaign(CampaignTurns):
     group: Group
     may_step_aside: bool
     since: float
+    lends: bool  # the choice: files read for others are kept only for its open tasks
+    account: Account = field(default_factory=Account)
     tasks: list["Task"] = field(default_factory=list)
     line: deque["Task"] = field(default_factory=deque)  # its part of the line
     skipped: list["Task"] = field(default_factory=list)  # taken from that, for a sick sharer
@@ -49,8 +65,7 @@ class Campaign(CampaignTurns):
     unready: int = 0  # bytes of open tasks that wait for tape
     backlog: int = 0
     volume: int = 0  # bytes of all its inputs
-    counted: int = 0  # its part of its group's stalled bytes
-    committed: int = 0
+    promised: int = 0  # its part of its group's
     left: int = 0  # tasks, as are the next two
     opened: int = 0
     running: int = 0
@@ -94,6 +109,7 @@ class State(World):
         super().__init__(folder)
         spec = tomllib.loads((folder / "scenario.toml").read_text())
         self.options: dict[str, dict[str, Any]] = {c["name"]: c for c in spec["campaign"]}
+        self.all_chose = spec["buffer"].get("keep_for") == "started"
         listed = spec.get("group", [])
         self.groups = {group["name"]: Group(group["share"]) for group in listed}
         self.listed, self.rest = len(listed), 1 - sum(group["share"] for group in listed)
@@ -112,3 +128,6 @@ class State(World):
         self.pending, self.leading = [0] * files, [0] * files  # unopened tasks: linked, and led
         self.unread = self.booked = self.pinned = self.unready = self.backlog = 0
         self.tickets = count(1)
+
+    def share_of(self, group: Group) -> float:
+        return group.share or self.rest / (len(self.groups) - self.listed or 1)
