@@ -25,9 +25,9 @@ import polars as pl
 from bigsite import DAILY_FILES, SMALL_FILES, Bench, spread, timed, until, write_listing
 
 from carousel.client import AsyncClient
-from carousel.coordinator.memory import TRIM_S
 from carousel.errors import Conflict, Unavailable
 from carousel.inputs.campaign import read
+from carousel.net.process import TRIM_S
 from carousel.protocol.commands import ChangeCampaign, HoldCartridge, Limit
 
 PART_FILES = 5_000_000

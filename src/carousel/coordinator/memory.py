@@ -20,7 +20,6 @@ import pyarrow as pa
 # than freed. In a steady state only real garbage adds up to that.
 GC_THRESHOLDS = (2_000_000, 2**30, 2**30)
 FULL_GC_S, FIRST_GC_PAUSE_S = 3_600, 1
-TRIM_S = 60
 
 COLLAPSE_S, LATEST_COLLAPSE_S = 2, 60
 GROWTH = 1.1
@@ -43,14 +42,6 @@ async def collect_garbage() -> None:
     while True:
         await asyncio.sleep(FULL_GC_S)
         gc.collect()
-
-
-async def return_freed_memory() -> NoReturn:
-    """Have the C library give back what it keeps of freed memory, such as all that a start read."""
-    trim = getattr(ctypes.CDLL(None), "malloc_trim", int)  # only glibc has it
-    while True:
-        await asyncio.sleep(TRIM_S)
-        await asyncio.to_thread(trim, 0)
 
 
 async def collect_while_any(unwanted: WeakSet[object]) -> NoReturn:

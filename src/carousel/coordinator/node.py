@@ -32,7 +32,7 @@ from carousel.coordinator.watch import Watch
 from carousel.core.catalog.shelf import ShelfDamaged
 from carousel.errors import Forbidden, Unavailable
 from carousel.locality import heap, prefetch
-from carousel.net import http, search, security, wire
+from carousel.net import http, process, search, security, wire
 from carousel.net.relay import Relay
 from carousel.net.relay_processes import RelayProcesses
 from carousel.net.security import Identity
@@ -248,6 +248,6 @@ async def _serve(site: Site, name: str, data: Path) -> None:
                 coordinator.take_part(),
                 coordinator.watch_certificates(),
                 *chores,
-                memory.return_freed_memory(),
+                process.return_freed_memory(),
                 coordinator.log.run(),
             )

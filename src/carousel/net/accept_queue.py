@@ -7,19 +7,22 @@ left cost nothing.
 
 import asyncio
 import logging
+import math
 import select
 import socket
+import time
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager, suppress
 
-from carousel.net import loopback
+from carousel.net import descriptors, loopback
 
 log = logging.getLogger(__name__)
 
 BACKLOG = 4_096  # every node may reconnect at once
 ADMITTED_A_TURN = 32  # of the loop, which their handshakes hold up
 ACCEPT_RETRY_S = 0.1
+WARN_EVERY_S = 60.0
 
 Admit = Callable[[socket.socket], Awaitable[object]]
 
@@ -34,9 +37,14 @@ def listen(host: str, port: int) -> socket.socket:
 
 
 @asynccontextmanager
-async def admitting(door: socket.socket, admit: Admit) -> AsyncIterator[None]:
-    """A connection is closed when `admit` returns, so it keeps a duplicate. Closes `door`."""
-    lobby = _AcceptQueue(door, admit)
+async def admitting(
+    door: socket.socket, admit: Admit, descriptor_fraction: float = 1
+) -> AsyncIterator[None]:
+    """A connection is closed when `admit` returns, so it keeps a duplicate. Closes `door`.
+
+    Callers wait in the kernel while `descriptor_fraction` of the limit on open files is in use.
+    """
+    lobby = _AcceptQueue(door, admit, descriptor_fraction)
     usher = asyncio.create_task(lobby.run())
     try:
         yield
@@ -67,8 +75,9 @@ def has_hung_up(connection: socket.socket) -> bool:
 
 
 class _AcceptQueue:
-    def __init__(self, door: socket.socket, admit: Admit) -> None:
-        self._door, self._admit = door, admit
+    def __init__(self, door: socket.socket, admit: Admit, descriptor_fraction: float) -> None:
+        self._door, self._admit, self._descriptor_fraction = door, admit, descriptor_fraction
+        self._warned_at = -math.inf
         self.waiting: deque[socket.socket] = deque()
         self.guests: set[asyncio.Task[None]] = set()
 
@@ -78,7 +87,9 @@ class _AcceptQueue:
             try:
                 self._accept()
             except OSError as error:
-                log.warning("cannot accept a connection", extra={"cause": str(error)})
+                if (now := time.monotonic()) > self._warned_at + WARN_EVERY_S:
+                    self._warned_at = now
+                    log.warning("cannot accept a connection", extra={"cause": str(error)})
                 await asyncio.sleep(ACCEPT_RETRY_S)
             room = ADMITTED_A_TURN
             while room and self.waiting:
@@ -88,6 +99,7 @@ class _AcceptQueue:
         """Not with the loop's own calls: uvloop's take one connection in each turn."""
         with suppress(BlockingIOError):
             for _ in range(BACKLOG):
+                descriptors.require_below(self._descriptor_fraction, self._door)
                 self.waiting.append(self._door.accept()[0])
                 if len(self.waiting) > BACKLOG:
                     self.waiting.popleft().close()

@@ -20,7 +20,7 @@ from zlib_ng import zlib_ng
 from carousel import errors, protocol
 from carousel.config import ROLES, Listener, Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, Internal, TooFast, VersionMismatch
-from carousel.net import accept_queue, acks, renewal, security
+from carousel.net import accept_queue, acks, descriptors, renewal, security
 from carousel.net.security import Access, Credential, Identity
 
 log = logging.getLogger(__name__)
@@ -96,6 +96,11 @@ class Connection(web.RequestHandler):
             read_bufsize=read_bufsize,
         )
         self.opened_at = opened_at  # on the monotonic clock
+
+    def connection_lost(self, exc: BaseException | None) -> None:
+        super().connection_lost(exc)
+        # A WebSocket's heartbeat makes a cycle, which would keep the TLS buffers for minutes.
+        self._data_received_cb = None
 
     def handle_error(
         self,
@@ -257,6 +262,8 @@ def application(
         except (web.HTTPException, ConnectionError):
             raise
         except Exception as bug:
+            if descriptors.are_lacking(bug):
+                return _failed(request, descriptors.Lacking("the server has too many open files"))
             log.exception("a request failed", extra={"path": request.path})
             cause = f"the server failed with {type(bug).__name__}: see its log"
             return _failed(request, Internal(cause))
@@ -309,8 +316,11 @@ async def serve(
     listener: Listener,
     read_bufsize: int = READ_BUFFER_BYTES,
     divert: Callable[[socket.socket], Awaitable[bool]] | None = None,
+    descriptor_fraction: float = 1,
 ) -> AsyncIterator[None]:
-    """`divert` sees each connection first, and returns True if it has dealt with it."""
+    """`divert` sees each connection first, and returns True if it has dealt with it. For
+    `descriptor_fraction`, see `accept_queue.admitting`.
+    """
     with _listen(site, listener) as door:
         async with answering(app, site, listener.name, read_bufsize) as answer:
 
@@ -319,7 +329,7 @@ async def serve(
                 if not (divert and await divert(connection)):
                     await answer(connection, opened_at)
 
-            async with accept_queue.admitting(door, admit):
+            async with accept_queue.admitting(door, admit, descriptor_fraction):
                 yield
 
 

@@ -1,6 +1,7 @@
 """What every long-running process does first: its event loop, its log and its signals."""
 
 import asyncio
+import ctypes
 import faulthandler
 import logging
 import os
@@ -9,7 +10,7 @@ import signal
 import sys
 from collections.abc import Coroutine
 from datetime import UTC, datetime
-from typing import Any
+from typing import Any, NoReturn
 
 import msgspec
 import uvloop
@@ -20,6 +21,7 @@ log = logging.getLogger(__name__)
 
 MAX_OPEN_FILES = 65_536
 STDERR = 2
+TRIM_S = 60
 # Set by a parent that holds the other end of stdin: stop when that closes, since it has died.
 LIFELINE = "CAROUSEL_STOP_WITH_STDIN"
 _RECORD_FIELDS = frozenset(vars(logging.makeLogRecord({})))
@@ -65,6 +67,14 @@ def allow_many_files() -> None:
     soft, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
     most = MAX_OPEN_FILES if hard == resource.RLIM_INFINITY else min(hard, MAX_OPEN_FILES)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max(soft, most), hard))
+
+
+async def return_freed_memory() -> NoReturn:
+    """Have the C library give back what it keeps of freed memory, such as all that a start read."""
+    trim = getattr(ctypes.CDLL(None), "malloc_trim", int)  # only glibc has it
+    while True:
+        await asyncio.sleep(TRIM_S)
+        await asyncio.to_thread(trim, 0)
 
 
 def _report(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:

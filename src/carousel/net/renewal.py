@@ -11,7 +11,7 @@ from typing import Any, Generic, Self, TypeVar, cast
 from carousel import files, units
 from carousel.config import ROLES, Role, Site
 from carousel.errors import CarouselError, Forbidden
-from carousel.net import security
+from carousel.net import descriptors, security
 
 log = logging.getLogger(__name__)
 
@@ -42,6 +42,8 @@ class Current(Generic[T]):
                     log.info("took up a renewed secret", extra={"file": self._paths[0]})
                 except (CarouselError, OSError) as error:
                     log.warning("keeping the secret that was read before", extra={"cause": error})
+                    if descriptors.are_lacking(error):  # the files are read at the next look
+                        self._stamps = before
         return self._value
 
     def _look(self) -> list[object]:

@@ -22,6 +22,7 @@ import numpy as np
 from carousel import files, streams, waits
 from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, Unavailable
 from carousel.eventlog import EventLog
+from carousel.net import descriptors
 from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.listing import Rows, among, joined, pack
 from carousel.protocol.room import CopiesSynced
@@ -179,13 +180,17 @@ class Buffer:
 
     async def _check_again(self, entry: Entry) -> None:
         """Check a copy from before the start, and remove it if it is torn."""
-        with contextlib.suppress(CarouselError, OSError):
-            with self._opened(entry) as file:
+
+        async def check_once() -> None:
+            with self.reading(entry.copy) as file:
                 if entry.suffix == "new":
                     streams.drop_cache(file.fileno())
             if entry.suffix == "new":
                 await self.recheck(entry.copy)
             entry.unchecked = False
+
+        with contextlib.suppress(CarouselError, OSError):
+            await descriptors.patiently(check_once)
 
     def _entry(self, copy: int) -> Entry | None:
         entry = self._entries.get(copy)
@@ -389,7 +394,7 @@ class Buffer:
         refused = [e for e in entries if e.state == "staged" and (e.suffix != "ok" or e.unchecked)]
         entries = [entry for entry in entries if entry.suffix == "ok" and not entry.unchecked]
         try:
-            await self._loop.run_in_executor(self._syncers, files.sync, self._folder)
+            await self._fsync(lambda: self._folder)
         except OSError as error:
             log.error("%s cannot be fsynced: %s", self._folder, error)
             refused, entries = refused + entries, []
@@ -421,9 +426,7 @@ class Buffer:
         """A fetcher found this copy bad. If so, remove it and raise Corrupt."""
         entry = self._find(copy)
         if copy not in self._rechecks:
-            with self._opened(entry) as file:
-                descriptor = os.dup(file.fileno())
-            future = self._loop.run_in_executor(None, streams.adler32_of, descriptor)
+            future = self._loop.run_in_executor(None, _adler32_of, self._opened(entry))
             future.add_done_callback(lambda _: self._rechecks.pop(copy))
             self._rechecks[copy] = future
         try:
@@ -545,6 +548,8 @@ class Buffer:
 
     def _unreadable(self, entry: Entry, error: OSError) -> CarouselError:
         """The error may pass, and the copy may be the only one of a file that is claimed."""
+        if disk.is_shortage(error):
+            return disk.failure(error)
         entry.unreadable_since = min(entry.unreadable_since, now := time.monotonic())
         if isinstance(error, FileNotFoundError) or now >= entry.unreadable_since + UNREADABLE_S:
             return self._condemn(entry, f"cannot be read: {error.strerror}")
@@ -573,7 +578,7 @@ class Buffer:
 
     async def _settle(self, entry: Entry) -> None:
         try:
-            await self._loop.run_in_executor(self._syncers, files.sync, Path(self._path(entry)))
+            await self._fsync(lambda: Path(self._path(entry)))
             if entry.state == "staged" and not entry.unsyncable:
                 rename(entry, self._prefix, entry.adler32, "ok")
         except OSError as error:
@@ -583,6 +588,11 @@ class Buffer:
                 log.warning("copy %d could not be fsynced: %s", entry.copy, error)
         finally:
             entry.settling = None
+
+    async def _fsync(self, path: Callable[[], Path]) -> None:
+        """Wait out a lack of descriptors, since no fsync has then been tried, or has failed."""
+        run = self._loop.run_in_executor
+        await descriptors.patiently(lambda: run(self._syncers, files.sync, path()))
 
     def _remove(self, entry: Entry) -> None:
         entry.state = "leaving"
@@ -705,11 +715,20 @@ def _confirm(entry: Entry, path: str) -> None:
 def _free(path: str) -> float:
     """Unlink a file, and empty it, or a stalled reader would keep its blocks on the disk."""
     with contextlib.ExitStack() as afterwards:
-        with contextlib.suppress(OSError):  # a file too damaged to open can still be unlinked
+        try:
             file = afterwards.enter_context(FileIO(path, "r+"))
             afterwards.callback(file.truncate, 0)
+        except OSError as error:  # a file too damaged to open can still be unlinked
+            if descriptors.are_lacking(error):
+                with contextlib.suppress(FileNotFoundError):
+                    os.truncate(path, 0)
         Path(path).unlink(missing_ok=True)
     return time.time()
+
+
+def _adler32_of(file: FileIO) -> int:
+    with file:
+        return streams.adler32_of(os.dup(file.fileno()))
 
 
 def _deleted(entry: Entry) -> Conflict:

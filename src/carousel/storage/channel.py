@@ -19,6 +19,7 @@ TICK_S = 0.5
 SILENT_TICKS = 10  # counted, not timed, so that a pause of this process condemns no node
 STUCK_TICKS = 60  # for one request, on a node whose disk hangs while it answers others
 CUT_TICKS = 4  # in which the node's machine has acknowledged nothing
+IDLE_TICKS = 30  # with no request; then the channel closes, since it costs the node memory
 DIAL_S = 30.0  # for a node that has a crowd of handshakes to make
 
 
@@ -36,6 +37,7 @@ class Outbox:
     def __init__(self) -> None:
         self._items: deque[tuple[int, Any]] = deque()
         self._size_bytes = 0
+        self.sent = 0  # items that the socket has taken
         self._filled = asyncio.Event()
         self._empty = asyncio.Event()
 
@@ -63,6 +65,7 @@ class Outbox:
                     self._size_bytes -= _weight_bytes(batch[-1][1])
                 with contextlib.suppress(OSError):
                     await socket.send_bytes(wire.encode(batch))
+                self.sent += len(batch)
             self._filled.clear()
             self._empty.set()
 
@@ -76,11 +79,14 @@ class Channel:
 
     A node that is only late must not get more to do for that. So when requests are given up, the
     connection stays, and nothing more is sent until the node has caught up.
+
+    An idle channel closes after a while, or when the node asks. That is no failure, and
+    `closed_as_idle` says so.
     """
 
     def __init__(self, session: aiohttp.ClientSession, name: str, url: str) -> None:
         self.url = url
-        self.opened = self.closed = False
+        self.opened = self.closed = self.closed_as_idle = False
         self.failed_at = -math.inf
         self._name = name
         self._loop = asyncio.get_running_loop()
@@ -90,13 +96,13 @@ class Channel:
         self._outbox = Outbox()
         self._probe: asyncio.Future[wire.Reply] | None = None
         self._acks = Acks()
-        self._silent_ticks = self._stuck_ticks = self._cut_ticks = 0
+        self._silent_ticks = self._stuck_ticks = self._cut_ticks = self._idle_ticks = 0
         self._oldest: int | None = None  # the request that had waited longest at the last tick
         self._timer = self._loop.call_later(TICK_S, self._tick)
         self.task = self._loop.create_task(self._run(session))
 
     def ask(self, request: wire.Request) -> asyncio.Future[wire.Reply]:
-        number = next(self._numbers)
+        number, self._idle_ticks = next(self._numbers), 0
         future = self._waiting[number] = self._loop.create_future()
         if self.closed:
             self._give_up(self._unavailable("closed the connection"))
@@ -119,6 +125,10 @@ class Channel:
         self._fail(self._unavailable(why))
         self.task.cancel()
 
+    def _close_as_idle(self) -> None:
+        self.closed_as_idle = self.opened
+        self.close("is no longer wanted")
+
     def _unavailable(self, why: str) -> Unavailable:
         return Unavailable(f"storage node {self._name} {why}")
 
@@ -129,7 +139,9 @@ class Channel:
         self._waiting = {}
 
     def _give_up(self, error: CarouselError) -> None:
-        self.failed_at, self._silent_ticks = time.monotonic(), 0
+        if not self.closed_as_idle:
+            self.failed_at = time.monotonic()
+        self._silent_ticks = 0
         for future in self._waiting.values():
             if not future.done():
                 future.set_exception(type(error)(str(error)))
@@ -150,6 +162,9 @@ class Channel:
         before, self._oldest = self._oldest, next(iter(self._waiting), None)
         self._stuck_ticks = self._stuck_ticks + 1 if self._waiting and self._oldest == before else 0
         self._cut_ticks = self._cut_ticks + 1 if self._waiting and self._acks.overdue() else 0
+        self._idle_ticks = 0 if self._waiting else self._idle_ticks + 1
+        if self._idle_ticks > IDLE_TICKS:
+            return self._close_as_idle()
         if self._cut_ticks >= CUT_TICKS:
             return self.close("is out of reach")
         if self._stuck_ticks > STUCK_TICKS:
@@ -196,6 +211,8 @@ class Channel:
         if self._held is not None:
             self._release()
         for number, reply in wire.decode_replies(frame):
+            if number == wire.CLOSE_IF_IDLE and not self._waiting:
+                return self._close_as_idle()
             future = self._waiting.pop(number, None)
             if future is None or future.done():
                 continue

@@ -113,7 +113,7 @@ class StorageClient:
         self._caller = Caller(Access.of(site, role), renewal.token(site, role))
         self._urls = {node.name: site.url(node) for node in site.cluster.storage}
         self._channels: dict[str, Channel] = {}
-        self._redialled: set[str] = set()  # the nodes whose first channel has closed
+        self._redialled: set[str] = set()  # the nodes whose channel replaces one that failed
         self._pull_channels: dict[str, PullChannel] = {}
         self._nodes: dict[str, Address] = {}
         self._writable: list[str] = []
@@ -433,7 +433,9 @@ class StorageClient:
     def _channel(self, node: str) -> Channel:
         channel = self._channels.get(node)
         if channel is None or channel.closed:
-            if channel:
+            if channel and channel.closed_as_idle:
+                self._redialled.discard(node)
+            elif channel:
                 self.lookout.worry(node)
                 self._redialled.add(node)
             channel = self._channels[node] = Channel(self._session, node, self._url(node))
@@ -442,9 +444,9 @@ class StorageClient:
     def _is_unreached(self, node: str) -> bool:
         """Say whether a connection to the node has failed, and none has been made since."""
         channel = self._channels.get(node)
-        return bool(
-            channel and (channel.closed or (node in self._redialled and not channel.opened))
-        )
+        if channel is None or channel.closed_as_idle:
+            return False
+        return channel.closed or (node in self._redialled and not channel.opened)
 
     def _ask(self, node: str, request: wire.Request) -> asyncio.Future[wire.Reply]:
         reply = self._channel(node).ask(request)

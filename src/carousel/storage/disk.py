@@ -3,11 +3,14 @@
 import errno
 
 from carousel.errors import CarouselError, NoRoom, Unavailable
+from carousel.net import descriptors
 
 
 def failure(error: OSError) -> CarouselError:
     if error.errno in (errno.ENOSPC, errno.EDQUOT):
         return NoRoom(f"the storage node's disk is full: {error}")
+    if descriptors.are_lacking(error):
+        return descriptors.Lacking(f"the storage node has too many open files: {error}")
     return Unavailable(f"the storage node could not complete the transfer: {error}")
 
 
@@ -17,7 +20,7 @@ def operating(error: OSError | CarouselError) -> CarouselError:
 
 def is_shortage(error: OSError) -> bool:
     """Is it about the process, and not about the file?"""
-    return error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+    return descriptors.are_lacking(error) or error.errno == errno.ENOMEM
 
 
 def is_damage(error: OSError) -> bool:

@@ -6,7 +6,7 @@ import socket
 import struct
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from carousel.net import fair_clock
 
@@ -20,7 +20,11 @@ _TCP_INFO = struct.Struct("120x2Q")
 
 
 class Meter:
-    def __init__(self) -> None:
+    """It counts the transfers under way, and the channels that `active` gives at a measurement."""
+
+    def __init__(self, active: Callable[[], Iterable[socket.socket]] = tuple) -> None:
+        self._active = active
+        self._window: contextlib.ExitStack | None = None  # while it measures
         self._counted: dict[socket.socket, int] = {}  # of each open connection's bytes
         self._moved_bytes = 0
         self._lock = threading.Lock()
@@ -38,6 +42,11 @@ class Meter:
                 self._count(connection)
                 del self._counted[connection]
 
+    def include(self, connection: socket.socket) -> None:
+        """Count a channel for the rest of the measurement under way, if there is one."""
+        if self._window and connection not in self._counted:
+            self._window.enter_context(self.counting(connection))
+
     def is_busy(self) -> asyncio.Task[bool]:
         """Those who ask together share one measurement."""
         if not self._measuring or self._measuring.done():
@@ -45,8 +54,12 @@ class Meter:
         return self._measuring
 
     async def _measure(self) -> bool:
-        began, before = time.monotonic(), self._work_s()
-        await asyncio.sleep(WINDOW_S)
+        with contextlib.ExitStack() as self._window:
+            self._window.callback(setattr, self, "_window", None)
+            for connection in self._active():
+                self.include(connection)
+            began, before = time.monotonic(), self._work_s()
+            await asyncio.sleep(WINDOW_S)
         return self._work_s() - before >= time.monotonic() - began
 
     def _work_s(self) -> float:

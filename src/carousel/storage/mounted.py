@@ -79,4 +79,4 @@ async def _patiently(work: Callable[[], T], root: str, path: str) -> T:
     try:
         return await asyncio.wait_for(asyncio.wrap_future(done), SILENCE_S)
     except OSError as error:
-        raise Unreadable(f"{path}: {error.strerror or 'the mount does not answer'}") from None
+        raise Unreadable(f"{path}: {error.strerror or 'the mount does not answer'}") from error

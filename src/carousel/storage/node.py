@@ -17,7 +17,7 @@ from carousel.config import Site
 from carousel.consensus import witness
 from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
 from carousel.eventlog import EventLog
-from carousel.net import http
+from carousel.net import descriptors, http, process
 from carousel.net.link import LeaderLink
 from carousel.protocol import listing
 from carousel.protocol import storage as m
@@ -143,10 +143,12 @@ class StorageNode:
             self._spawn(plane.streams.give_signs_of_life())
             self._spawn(self.outputs.watch())
             self._spawn(self._space.watch())
+            self._spawn(process.return_freed_memory())  # such as that of a crowd's channels
             for chore in CHORES:
-                self._spawn(chore(self.outputs))
-            self._spawn(salvage.salvage_for_ever(self.outputs, self._searched, self._link.send))
-            self._spawn(self._exporter.tidy_for_ever())
+                self._spawn(descriptors.patiently(partial(chore, self.outputs)))
+            search = self.outputs, self._searched, self._link.send
+            self._spawn(descriptors.patiently(partial(salvage.salvage_for_ever, *search)))
+            self._spawn(descriptors.patiently(self._exporter.tidy_for_ever))
             log.info("serving", extra={"buffer_bytes": self.buffer.used_bytes})
             raise await asyncio.shield(self._failed)
 
@@ -268,7 +270,9 @@ class StorageNode:
             while connection == self._link.connection:
                 try:
                     message = await work()
-                except CarouselError as error:
+                except (CarouselError, OSError) as error:
+                    if isinstance(error, OSError) and not descriptors.are_lacking(error):
+                        raise
                     log.warning("cannot answer the leader yet", extra={"cause": str(error)})
                     await asyncio.sleep(RETRY_S)
                     continue

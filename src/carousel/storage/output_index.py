@@ -386,7 +386,11 @@ class OutputIndex:
             errors |= {attempt: disk.failure(error) for attempt, error in outcomes if error}
             if added := [attempt for attempt in pending if attempt not in errors]:
                 self._insert([pending[attempt] for attempt in added])
-            errors |= {attempt: disk.failure(error) for attempt, error in self._place(added)}
+            unplaced = {attempt: disk.failure(error) for attempt, error in self._place(added)}
+            errors |= unplaced
+            new = unplaced.keys() - held.keys()
+            if bare := [each for each in new if not os.path.lexists(self._layout.file(each))]:
+                self.remove(bare)  # or a row that never had a receipt would pass for a lost output
             pending = {attempt: pending[attempt] for attempt in pending.keys() & errors}
         finally:
             for attempt in pending:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import resource
 import socket
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -10,7 +9,7 @@ from functools import partial
 from aiohttp import web
 
 from carousel.config import Listener, Site
-from carousel.net import accept_queue, http, renewal, security
+from carousel.net import accept_queue, descriptors, http, renewal, security
 from carousel.net.line import Line, Tls
 from carousel.storage import wire
 from carousel.storage.pipe import Pipe
@@ -18,7 +17,10 @@ from carousel.storage.pipe import Pipe
 FIRST_BYTE_S = 10.0
 IDLE_S = 20.0  # clients keep a connection for less
 MAX_STREAMS = 12_000  # connections; one more is hung up on, and its client tries again
-DESCRIPTORS_A_STREAM = 3  # it has two, and others need some
+# These are fractions of the node's limit on open files. The top quarter is for its own files.
+STREAM_FRACTION = 1 / 6  # each stream has two descriptors, and may have a file open
+ACCEPT_FRACTION = 5 / 8  # past it, callers wait in the kernel's queue
+CALLER_FRACTION = 3 / 4  # past it, a caller that has been accepted is hung up on
 STARTS_A_TURN = 16
 
 Carry = Callable[[Pipe], Awaitable[bool]]  # one transfer; true if another may follow
@@ -27,7 +29,8 @@ Carry = Callable[[Pipe], Awaitable[bool]]  # one transfer; true if another may f
 def serve(
     app: web.Application, site: Site, listener: Listener, carry: Carry
 ) -> contextlib.AbstractAsyncContextManager[None]:
-    return http.serve(app, site, listener, divert=_Usher(site, listener, carry).take_stream)
+    divert = _Usher(site, listener, carry).take_stream
+    return http.serve(app, site, listener, divert=divert, descriptor_fraction=ACCEPT_FRACTION)
 
 
 async def _bytes_within(seconds: float, connection: socket.socket) -> None:
@@ -46,14 +49,17 @@ class _Usher:
     def __init__(self, site: Site, listener: Listener, carry: Carry) -> None:
         self._carry = carry
         self._streams = 0
-        descriptors, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        self._most_streams = min(MAX_STREAMS, descriptors // DESCRIPTORS_A_STREAM)
         self._starts = asyncio.Semaphore(STARTS_A_TURN)
         self._tls = renewal.certificate(site, listener.name, partial(tls_of, site, listener.name))
+
+    @property
+    def _most_streams(self) -> float:
+        return min(MAX_STREAMS, descriptors.limit() * STREAM_FRACTION)
 
     async def take_stream(self, connection: socket.socket) -> bool:
         await _bytes_within(FIRST_BYTE_S, connection)
         if connection.recv(1, socket.MSG_PEEK) != wire.STREAM_MARK:
+            descriptors.require_below(CALLER_FRACTION, connection)  # HTTP keeps a duplicate too
             return False
         if self._streams < self._most_streams:
             connection.recv(1)
@@ -66,6 +72,7 @@ class _Usher:
         return True
 
     async def _stream(self, connection: socket.socket) -> None:
+        descriptors.require_below(CALLER_FRACTION, connection)
         line = Line.accept(connection.dup(), self._tls())
         with contextlib.closing(Pipe(line, "the client")) as pipe:
             # Idle connections must leave room for others.

@@ -26,7 +26,7 @@ from yarl import URL
 from carousel import files, streams, waits
 from carousel.config import CommandsConfig, Site
 from carousel.errors import BadInput, CarouselError, Corrupt, NotFound, Unavailable
-from carousel.net import steps
+from carousel.net import descriptors, steps
 from carousel.net.errands import Errands
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
 from carousel.protocol.base import NO_CHECKSUM
@@ -399,6 +399,8 @@ class Puller:
                 admitted = True
                 await self._buffer.receive(order.copy, order.file, order.size, order.adler32, pour)
         except mounted.Unreadable as error:
+            if descriptors.are_lacking(error.__cause__):
+                raise descriptors.Lacking(f"the storage node cannot open {error}") from None
             raise SourceBroke(str(error), admitted=admitted) from None
 
     def _open(self, pull: _Pull, tls: Tls) -> tuple[_Place, Line, HTTPResponse]:
@@ -430,6 +432,8 @@ class Puller:
                     )
                 url = redirected(url, URL(answer.headers["Location"], encoded=True))
         except (OSError, HTTPException, ValueError) as error:
+            if descriptors.are_lacking(error):  # the node's own fault, and not the source's
+                raise
             why = error.strerror or error if isinstance(error, OSError) else type(error).__name__
             raise SourceBroke(f"GET {shown(order.url)} failed at {url.raw_host}: {why}") from None
         raise SourceBroke(f"GET {shown(order.url)} is redirected without end, or not to HTTP")

@@ -17,6 +17,7 @@ from carousel.storage import probe, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.channel import Outbox
 from carousel.storage.meter import Meter
+from carousel.storage.open_channels import OpenChannel, OpenChannels
 from carousel.storage.outputs import Outputs
 from carousel.storage.pull import Puller, SourceBroke
 from carousel.storage.readers import Readers
@@ -47,14 +48,15 @@ class Server:
     ) -> None:
         self._vetting, self._readers = Vetting(site, readers), readers
         self._buffer, self._outputs, self._probes = buffer, outputs, probes
-        self._meter, self._races = Meter(), http.RateLimit("races", RACES_PER_S)
+        self._channels = OpenChannels()
+        self._meter = Meter(self._channels.active)
+        self._races = http.RateLimit("races", RACES_PER_S)
         errands = Errands()
         self._puller = Puller(buffer, self._meter, errands, site)
         self._receipt = wire.Reply(incarnation=incarnation)
         self.streams = StreamServer(
             buffer, outputs, probes, self._vetting, self._meter, errands, self._receipt
         )
-        self._transports: set[asyncio.Transport] = set()
 
     def routes(self) -> list[web.RouteDef]:
         return [web.get(wire.BATCH_PATH, self._batches)]
@@ -68,43 +70,38 @@ class Server:
         ):
             await asyncio.sleep(DRAIN_POLL_S)
         await asyncio.sleep(DRAIN_POLL_S)  # for the last replies to leave
-        for transport in self._transports:
-            transport.close()
+        self._channels.hang_up()
         await self._puller.close()
 
     async def _batches(self, request: web.Request) -> web.StreamResponse:
-        socket = web.WebSocketResponse(
-            max_msg_size=wire.MAX_FRAME_BYTES, compress=False, heartbeat=PING_S
-        )
+        socket = http.WebSocket(max_msg_size=wire.MAX_FRAME_BYTES, compress=False, heartbeat=PING_S)
         transport = request.transport
         if transport is None or not socket.can_prepare(request):
             raise BadInput(f"{wire.BATCH_PATH} is a WebSocket")
-        outbox = Outbox()
-        self._transports.add(transport)
-        connection = transport.get_extra_info("socket")
-        pump = asyncio.create_task(outbox.pump(socket))
-        try:
-            await socket.prepare(request)
-            with self._meter.counting(connection):
-                await self._read(socket, request, outbox)
-        except (msgspec.DecodeError, ConnectionError, Forbidden, Unavailable):
-            transport.close()
-        finally:
-            pump.cancel()
-            self._puller.drop_all(outbox)
-            self._transports.discard(transport)
+        channel = OpenChannel(socket, transport)
+        with self._channels.admitting(channel, is_limited=request[http.ROLE] != "node"):
+            pump = asyncio.create_task(channel.outbox.pump(socket))
+            try:
+                await socket.prepare(request)
+                await self._read(channel, request)
+            except (msgspec.DecodeError, ConnectionError, Forbidden, Unavailable):
+                transport.close()
+            finally:
+                pump.cancel()
+                self._puller.drop_all(channel.outbox)
         # aiohttp logs a traceback for a socket whose caller gave up during the handshake.
         return socket if socket.prepared else web.Response(status=Unavailable.http_status)
 
-    async def _read(
-        self, socket: web.WebSocketResponse, request: web.Request, outbox: Outbox
-    ) -> None:
-        async for frame in socket:
+    async def _read(self, channel: OpenChannel, request: web.Request) -> None:
+        async for frame in channel.websocket:
             if frame.type is not aiohttp.WSMsgType.BINARY:
                 break
             if request[http.IDENTITY].person:  # a revocation ends open connections too
                 self._readers.identify(request.headers["Authorization"].removeprefix("Bearer "))
-            await self._batch(wire.decode_requests(frame.data), request[http.ROLE], outbox)
+            requests = wire.decode_requests(frame.data)
+            self._channels.note_requests(channel, len(requests))
+            self._meter.include(channel.connection)
+            await self._batch(requests, request[http.ROLE], channel.outbox)
 
     async def _batch(
         self, requests: list[tuple[int, wire.Request]], role: Role, outbox: Outbox

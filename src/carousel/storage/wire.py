@@ -20,6 +20,7 @@ ITEM_BYTES = 256  # what a request or a reply weighs in a batch, beside its data
 MAX_LAP_BYTES = 8 << 20
 
 BATCH_PATH = "/v1/transfers"
+CLOSE_IF_IDLE = -1  # the number of a reply to no request: the node needs the channel's room
 STREAM_MARK = b"\0"  # neither HTTP nor TLS begins with it
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
