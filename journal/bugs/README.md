@@ -1135,3 +1135,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [changed-input-stays-done](changed-input-stays-done.md) | An input changed after a task had read it, and everything stayed `done` |
 | [handed-back-task-waits](handed-back-task-waits.md) | A task that a pilot handed back waited beside a free worker |
 | [deliveries-ignore-revocation](deliveries-ignore-revocation.md) | Deliveries showed their token to a revoked server, and a long poll at XRootD failed |
+| [delete-during-last-fsync-ends-node](delete-during-last-fsync-ends-node.md) | A delete during the last fsync of a recall ended the storage node |
