@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from carousel.cli.common import table
-from carousel.protocol import shell
+from carousel.protocol import excuses, shell
 from carousel.protocol.api import Audit, CampaignDetail, Counters, FailureGroup, Moment, Story
 from carousel.protocol.commands import Sent
 from carousel.protocol.status import (
@@ -249,6 +249,11 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         f"Inputs    {size(now.committed_input_bytes)} of {size(now.input_bytes)} processed",
         f"Outputs   {size(now.output_bytes)}",
         f"Command   {command} (revision {now.revision})",
+        *(
+            f"Usual     failures in every task of revision {number}: {excuses.listed(counts)}"
+            for number, counts in detail.usual_failures.items()
+            if counts
+        ),
         *(f"Sent      revision {number}: {_sent(sent)}" for number, sent in detail.sent.items()),
         *[f"Redos     {', '.join(now.redos)}, with {count(now.redone, 'task')}"] * bool(now.redos),
         *[f"Reads     the outputs of {now.reads}"] * bool(now.reads),

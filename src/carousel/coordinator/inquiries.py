@@ -54,6 +54,7 @@ def detail(leading: LeaderContext, campaign: Campaign) -> CampaignDetail:
         redoes=None if parent is None else leading.catalog.campaigns[parent].name,
         destination_urls=[*{it.url: None for c in campaign.family for it in c.destinations}],
         manifests=campaign.root.manifest_folder,
+        usual_failures={number: it.counts for number, it in facts.usual.items() if it.in_force},
         active=facts.spans.copy(),
         active_sequences=list(leading.leader.replica.span_sequences.get(campaign.id, ())),
         history=_signed(leading, [Moment(at=x.at, what=x.what) for x in facts.decisions]),

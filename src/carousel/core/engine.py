@@ -393,7 +393,9 @@ class Engine(Generic[S]):
             self._judge.report(peer, report)
         if report.logs:
             self.log_tails.heard(report.logs)
-        self.scheduler.receive(peer, report)
+        self.scheduler.receive(peer, report)  # which takes out the results that must wait
+        if report.results:
+            self._judge.offer(peer, report.results)
 
     def _worker_hello(self, peer: Peer, hello: worker.WorkerHello) -> None:
         if self._greet(Kind.WORKER, hello.worker, hello.host, peer, hello.connection):

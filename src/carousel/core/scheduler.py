@@ -21,10 +21,12 @@ from carousel.core.peers.shares import MOVED_BY
 from carousel.core.recall.orders import Lack
 from carousel.core.tasks import silence, stranded
 from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.usual_failures import UsualFailures
 from carousel.core.tasks.voiding import void_forerunners
 from carousel.core.views.figures import Figures
 from carousel.core.views.observed import Observed
 from carousel.core.views.usage import usage
+from carousel.core.views.why import gets_more_files
 from carousel.errors import CarouselError
 from carousel.protocol import relay, room, storage, tape, worker
 from carousel.protocol.base import Message
@@ -45,6 +47,12 @@ class Scheduler(Observed):
         super().__init__(context)
         self._context = context
         self.figures = Figures(context, self)
+        self._usual_failures = UsualFailures(
+            context,
+            (self.queues, self.workforce, self.dispatcher),
+            lambda: self.awaits_workers,
+            lambda queue: self.visits.reading and gets_more_files(self, queue),
+        )
         self._round_at, self._round_from = math.inf, context.now
         self._wanted_round_s = 0.0
         self._preemption_due = False
@@ -110,6 +118,7 @@ class Scheduler(Observed):
             r.Failed
             | r.Blamed
             | r.Suspected
+            | r.UsualChanged
             | r.Absent
             | r.OutputsMoved
             | r.OutputsGone

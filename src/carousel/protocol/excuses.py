@@ -1,10 +1,13 @@
 """The entries of a campaign's `may_fail`, such as "grep:1" or "ssh:KILL"."""
 
+import json
 import re
-from collections.abc import Iterable
+import shlex
+from collections.abc import Iterable, Mapping, Sequence
 
 from carousel.errors import BadInput
 
+NAMED_AT_MOST = 10  # failures, in one message
 NAME_BYTES = 15  # Linux keeps no more of a process's name
 _ENTRY = re.compile(r"([^\0]{1,255}):(?:([1-9]\d{0,2})|(?:SIG)?([A-Z\d]+))", re.ASCII)
 # Workers run Linux, whichever system reads the campaign.
@@ -36,3 +39,26 @@ def spell(name: str, status: int) -> str:
     """Write the entry that `parse` reads as this name and status."""
     signals = {-number: signal for signal, number in _SIGNALS.items()}
     return f"{name}:{signals.get(status, status)}"
+
+
+def without(counts: Mapping[str, int], may_fail: Iterable[str]) -> dict[str, int]:
+    """Return the counts of failures, which are spelt as entries, less those that are excused."""
+    excused = {spell(*entry) for entry in parse(may_fail)} if counts else ()
+    return {name: count for name, count in counts.items() if name not in excused}
+
+
+def listed(counts: Mapping[str, int]) -> str:
+    """Write counts of failures as in "rm:1, which:1 (3 times)"."""
+    words = (name + f" ({count} times)" * (count > 1) for name, count in sorted(counts.items()))
+    return ", ".join(words) or "none"
+
+
+def advice(campaign: str, may_fail: Sequence[str], failures: Iterable[str]) -> str:
+    """Return the end of a failure's message, with the setting that would excuse these entries."""
+    entries = [*may_fail, *list(dict.fromkeys(failures))[:NAMED_AT_MOST]]
+    amend = shlex.join(["carousel", "amend", campaign, "--may-fail", ",".join(entries)])
+    return (
+        "The output may be cut off. If it is harmless, excuse every such end with this line:"
+        f"\n  may_fail = {json.dumps(entries, ensure_ascii=False)}"
+        f"\nor, for this campaign as it runs, with this command and then `retry`:\n  {amend}"
+    )

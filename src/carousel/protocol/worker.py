@@ -172,6 +172,11 @@ class Result(Row):
     peak_kib: _Measure = None  # of memory
     counters: Annotated[str, msgspec.Meta(max_length=2**18)] = ""  # as `counters.encode` gives
     tree: Annotated[str, msgspec.Meta(max_length=2**23)] = ""  # a `Tree` in JSON, unless empty
+    # How often each program failed, spelt as in `may_fail`, with its status left to its parent.
+    # None if the attempt was not traced.
+    handled: Annotated[dict[str, _Number], msgspec.Meta(max_length=2**10)] | None = None
+    is_sample: bool = False  # it ran all the set-up code, as a function's later calls do not
+    log_tail: Annotated[str, msgspec.Meta(max_length=2**14)] = ""  # only if a program failed
 
 
 class Ended(Row):
@@ -249,11 +254,15 @@ class Report(Message):
 
 
 class Verdicts(Message):
-    """Final and durable, except `stale`: verify or store the output again, then offer it again."""
+    """Final and durable, except `stale`: verify or store the output again, then offer it again.
+
+    A result that is `waiting` for its revision's usual list is kept until a further verdict.
+    """
 
     accepted: list[int] = []
     refused: list[int] = []
     stale: list[int] = []
+    waiting: list[int] = []
 
 
 def report_gap_s(run_s: float) -> float:

@@ -23,6 +23,7 @@ from carousel.core.catalog.records import (
     unpack,
 )
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
+from carousel.core.catalog.usual import Usual
 from carousel.locality import prefetch
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent
@@ -79,6 +80,7 @@ class Facts(msgspec.Struct, weakref=True):
     deleted: int = 0  # of the COMMITTED tasks, those whose owner has deleted their outputs
     delivered: int = 0
     failures: int = 0
+    usual: dict[int, Usual] = {}  # by revision
     failure_groups: dict[str, dict[str, FailureGroup]] = {}  # by "cause", "host" and "cartridge"
     decisions: list[Decision] = []
     unreadable: str = ""  # why tasks were last held for an input

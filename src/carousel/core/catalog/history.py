@@ -8,6 +8,7 @@ from carousel.core.catalog import mentions
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Decision
 from carousel.core.catalog.records import TaskState
+from carousel.protocol import excuses
 
 MAX_DECISIONS = 200
 
@@ -66,3 +67,13 @@ def note_claims(campaign: Campaign, record: r.LaterSweep | r.Yielded) -> None:
         campaign.facts.yielded = record
     else:
         campaign.facts.swept = record.spent
+
+
+def note_usual(campaign: Campaign, record: r.UsualChanged) -> None:
+    """Store the list. The history tells each change of what a task may commit with."""
+    before, usual = campaign.facts.usual.get(record.revision), record.usual
+    campaign.facts.usual[record.revision] = usual
+    allowed = before.counts if before and before.in_force else {}
+    if usual.in_force and usual.counts != allowed:
+        what = f"usual failures of revision {record.revision}: {excuses.listed(usual.counts)}"
+        decided(campaign, record, what)

@@ -97,6 +97,7 @@ class Catalog:
             r.Committed: self._committed,
             r.Failed: self._failed,
             r.Blamed: self._blamed,
+            r.UsualChanged: lambda it: history.note_usual(self.campaigns[it.campaign], it),
             r.Suspected: lambda record: self.site.note_suspicions(record),
             r.NodeJoined: self._node_joined,
             **dict.fromkeys(node_changes.APPLIERS, self._node_changed),

@@ -489,6 +489,7 @@ class Run(msgspec.Struct, eq=False):
     output_bytes: int  # as expected
     started: float = NOT_STARTED
     in_slot: bool = True
+    awaits_list: bool = False  # its result waits for the revision's usual list
     is_appeal: bool = False  # its host was chosen for being known to work
     needs: Resources | None = None  # as they were when it was assigned
     kept_since: float = math.inf  # if it fills a gap: since when its worker has been kept

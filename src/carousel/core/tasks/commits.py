@@ -43,7 +43,7 @@ class Judge:
             offers.pop(peer, None)
 
     def report(self, peer: Peer, report: Report) -> None:
-        """Take the report's results for `judge`, striking out likewise."""
+        """Strike out likewise."""
         if report.ended:
             report.ended = list(filter(self._known, report.ended))
         for result in report.results:
@@ -52,8 +52,10 @@ class Judge:
                 report.results = list(filter(self._known, report.results))
                 self._context.send(peer, Verdicts(refused=foreign))
                 break
-        if report.results:
-            self._offers.append((peer, self._hosts[peer], report.results))
+
+    def offer(self, peer: Peer, results: list[Result]) -> None:
+        """Take results for `judge`."""
+        self._offers.append((peer, self._hosts[peer], results))
 
     def due(self) -> list[Campaign]:
         """Return the roots whose results need be put off no longer."""

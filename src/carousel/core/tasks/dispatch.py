@@ -197,7 +197,7 @@ class Dispatcher:
         if task in queue.campaign.facts.shortfalls:  # it waits on the worker for its memory
             able = [w for w in able if w.has(queue.grown(task)[0])]
         able = [w for w in able if w.load <= w.most and w.has(queue.needs, w.taken)]
-        if not able or not self._may_place(queue):
+        if not able or not self.may_place(queue):
             return False
         # Of those that name no deadline, one that has already stayed so long, or else the newest.
         worker = max(able, key=lambda w: (w.deadline, now - w.joined_at > least_s, w.joined_at))
@@ -207,7 +207,17 @@ class Dispatcher:
         self._workforce.file(worker)
         return True
 
-    def _may_place(self, queue: TaskQueue) -> bool:
+    def place_on(self, queue: TaskQueue, worker: Worker) -> Run | None:
+        """Give this worker one task, the latest retry if there is one. It is not moved later."""
+        attempt = self._context.next_id
+        queue.latest_retry_first()
+        self._assign(worker, worker.last_peer, [queue], own_urgency, 1)
+        self._workforce.file(worker)
+        if run := worker.runs.get(attempt):
+            run.is_appeal = True
+        return run
+
+    def may_place(self, queue: TaskQueue) -> bool:
         return (
             (queue.frees_room or not self.outputs_blocked)
             and (queue.breaker.probes > 0 or not queue.breaker.tripped)
@@ -222,7 +232,7 @@ class Dispatcher:
         for task in [task for task in queue.appeals if not workers or task not in queue.parked]:
             self._end_appeal(queue, task)
         for worker in sorted(workers, key=lambda worker: worker.load - worker.slots):
-            while queue.appeals and worker.load < worker.most and self._may_place(queue):
+            while queue.appeals and worker.load < worker.most and self.may_place(queue):
                 if not worker.has(queue.needs, worker.taken):
                     break
                 self._end_appeal(queue, task := next(iter(queue.appeals)))

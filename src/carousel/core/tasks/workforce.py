@@ -1,7 +1,7 @@
 """The workers, and the attempts that they hold. All of it is learned again from their hellos."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 
 from carousel.core.context import Context
 from carousel.core.interface import Peer
@@ -37,6 +37,8 @@ class Workforce:
         self.pools = {name: Pool(name) for name in context.settings.pools}
         self.hosts: dict[str, Host] = {}
         self.workers_joined = 0
+        # It returns those of a worker's results that are to be judged now.
+        self.screen: Callable[[Worker, list[Result]], list[Result]] = lambda _, results: results
         self.newcomers: set[str] = set()  # the hosts of the workers that have just joined
         self._quiet_since: float | None = None  # the first hello, or the last that `returned`
         self.returned = 0  # workers that an earlier leader had answered
@@ -178,6 +180,7 @@ class Workforce:
             if run := runs.get(attempt):
                 run.started = now
         if report.results:
+            report.results = self.screen(worker, report.results)
             self._offered(worker, report.results)
         if report.ended or report.cramped or report.draining:
             self._troubled(worker, report)
@@ -192,12 +195,22 @@ class Workforce:
             self.review(worker)
         for ended in report.ended:
             if run := worker.runs.get(ended.attempt):
-                self._forget(run)
-                self._ended(run, ended)
+                self.end(run, ended)
         for waiting in report.cramped:
             if run := worker.runs.get(waiting.attempt):
                 run.queue.note_cramped(run, waiting.size, self._context.now)
                 self._queues.note_trouble(run.queue)
+
+    def end(self, run: Run, ended: Ended) -> None:
+        """Take an attempt that gives no result out of the books."""
+        self._forget(run)
+        self._ended(run, ended)
+
+    def put_off(self, run: Run) -> None:
+        """Free the slot of an attempt whose result waits. That counts as no success yet."""
+        if run.in_slot:
+            self._free_slot(run)
+        run.awaits_list = True
 
     def _offered(self, worker: Worker, results: list[Result]) -> None:
         self._offers.append((worker, results))
@@ -205,9 +218,10 @@ class Workforce:
         for result in results:
             attempt = result.attempt
             run = runs.get(attempt)
-            if run is not None and run.in_slot:
-                self._free_slot(run)
-                queue = run.queue
+            if run is not None and (run.in_slot or run.awaits_list):
+                if run.in_slot:
+                    self._free_slot(run)
+                queue, run.awaits_list = run.queue, False
                 times = queue.times
                 times.samples.append(result.seconds)
                 times.sample_bytes.append(run.input_bytes)
@@ -250,7 +264,7 @@ class Workforce:
         for worker, offered in self._offers if attempts else ():
             for result in offered:
                 if result.attempt in attempts and result.attempt in worker.runs:
-                    self._lose(worker.runs[result.attempt])
+                    self.lose(worker.runs[result.attempt])
         self._offers.clear()
 
     def cancel(self, runs: list[Run], *, only_waiting: bool = False) -> None:
@@ -328,10 +342,13 @@ class Workforce:
 
     def serves(self, queue: TaskQueue) -> bool:
         """Whether any worker would take the queue's tasks now, given a free slot."""
-        now = self._context.now
-        return any(
-            worker.usable and worker.pool.name in queue.pools and worker.suits(queue, now)
-            for worker in self._by_name.values()
+        return any(self.suited(queue))
+
+    def suited(self, queue: TaskQueue) -> Iterator[Worker]:
+        """Yield the workers that would take the queue's tasks now, given a free slot."""
+        now, workers = self._context.now, self._by_name.values()
+        return (
+            w for w in workers if w.usable and w.pool.name in queue.pools and w.suits(queue, now)
         )
 
     def fit_for_appeals(self, queue: TaskQueue) -> list[Worker]:
@@ -339,10 +356,7 @@ class Workforce:
         else those of the host with its last success. With no success, a few untried hosts will do.
         The last resort is an untried host on which other campaigns do well.
         """
-        now, workers, breaker = self._context.now, self._by_name.values(), queue.breaker
-        able = [
-            w for w in workers if w.usable and w.pool.name in queue.pools and w.suits(queue, now)
-        ]
+        now, able, breaker = self._context.now, list(self.suited(queue)), queue.breaker
         untried = [worker for worker in able if worker.host.name not in breaker.losses]
         if breaker.won:
             hosts = breaker.proven - breaker.doubted
@@ -399,7 +413,7 @@ class Workforce:
     def _square(self, worker: Worker, hello: WorkerHello) -> None:
         listed = {held.attempt for held in hello.attempts}
         for attempt in sorted(worker.runs.keys() - listed):
-            self._lose(worker.runs[attempt])
+            self.lose(worker.runs[attempt])
         hopeless, waiting = [], []
         for held in hello.attempts:
             queue = self._queues.all[held.campaign]
@@ -447,7 +461,7 @@ class Workforce:
         if run.task not in run.queue.runs:
             self._queues.requeue(run.queue, run.task, *avoid, first=first)
 
-    def _lose(self, run: Run) -> None:
+    def lose(self, run: Run) -> None:
         self._forget(run)
         self.run_again(run)
 

@@ -275,6 +275,8 @@ class Figures:
                 stories.append(
                     f"running for {duration(self._context.now - run.started)} on {where}"
                 )
+            elif run.awaits_list:
+                stories.append(f"finished on {where}, and waiting for the list of usual failures")
             else:
                 stories.append(f"finished on {where}, and storing its output again")
         if stories:

@@ -74,6 +74,7 @@ def _limit(context: Context, of: Observed, queue: TaskQueue) -> Reason:
             or _by_outputs(context, of, queue)
             or steps.waiting_for_readers(of, queue)
             or _by_hung(context, of, queue)
+            or _by_usual_list(queue)
             or (_by_workers(context, of, queue) if queue.open_tasks else None)
             or steps.waiting_for_parent(of, queue)
         )
@@ -89,6 +90,7 @@ def _limit(context: Context, of: Observed, queue: TaskQueue) -> Reason:
         or room.stranded(context, of, queue)
         or steps.waiting_for_readers(of, queue)
         or _by_hung(context, of, queue)
+        or _by_usual_list(queue)
         or _by_workers(context, of, queue)
         or steps.behind_parent(of, queue)
         or tape_obstacle(context, of, queue)
@@ -146,8 +148,8 @@ def _by_resting(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     return Why(limit="none", message=message, commands=[f"carousel failures {queue.campaign.name}"])
 
 
-def _gets_more_files(of: Observed, queue: TaskQueue) -> bool:
-    """Say whether a failing campaign has tasks whose files are yet to come, and room for them."""
+def gets_more_files(of: Observed, queue: TaskQueue) -> bool:
+    """Say whether a campaign has tasks whose files are yet to come, and room for them."""
     at_hand = queue.ready_tasks() + len(queue.runs) + len(queue.resting) + len(queue.parked)
     budgets, requests = of.admission.budgets, of.admission.requests
     if queue.open_tasks <= at_hand or not queue.campaign.reads_tape:
@@ -172,7 +174,7 @@ def _has_a_promising_probe(context: Context, queue: TaskQueue) -> bool:
 def _by_owner(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
     name, counts = queue.campaign.name, queue.campaign.facts.counts
     if queue.failing and (queue.slots or queue.breaker.failure_s is not None):
-        untried = queue.has_ready_besides(queue.breaker.failed) or _gets_more_files(of, queue)
+        untried = queue.has_ready_besides(queue.breaker.failed) or gets_more_files(of, queue)
         awaits_host = queue.at_work and of.workforce.has_untried_host(queue)
         is_early = untried and len(queue.breaker.failed) < TELLING_TASKS
         return Why(
@@ -252,6 +254,17 @@ def _waiting_for(context: Context, what: str, nodes: list[LiveNode]) -> Why | No
         return None
     message = f"{what} {'; and '.join(absence(context, node) for node in nodes[:MAX_BLOCKERS])}"
     return Why(limit="buffer", message=message, blockers=[node.facts.name for node in nodes])
+
+
+def _by_usual_list(queue: TaskQueue) -> Why | None:
+    """Once all its open tasks have a result that waits."""
+    runs = (run for runs in queue.runs.values() for run in runs)
+    if not 0 < queue.open_tasks <= len(queue.runs) or not all(run.awaits_list for run in runs):
+        return None
+    message = (
+        "a process failed in each result so far, and a second host is to show if that is usual"
+    )
+    return Why(limit="slots", message=message)
 
 
 def _by_hung(context: Context, of: Observed, queue: TaskQueue) -> Why | None:

@@ -2,6 +2,7 @@
 
 from carousel.core.catalog.records.base import Cause, Record, TaskState
 from carousel.core.catalog.suspicion import Spell, Suspicion
+from carousel.core.catalog.usual import Usual
 from carousel.protocol.base import Row
 from carousel.protocol.worker import Exceeded, Result
 
@@ -66,6 +67,21 @@ class HostDrained(Record):
     reason: str | None  # None lets it work again
 
 
+class UsualChanged(Record):
+    """What is now known of the process failures that are usual for one revision."""
+
+    campaign: int
+    revision: int
+    usual: Usual
+
+
 AnyAttemptsRecord = (
-    TasksChanged | Committed | Failed | Blamed | Suspected | AttemptsVoided | HostDrained
+    TasksChanged
+    | Committed
+    | Failed
+    | Blamed
+    | UsualChanged
+    | Suspected
+    | AttemptsVoided
+    | HostDrained
 )

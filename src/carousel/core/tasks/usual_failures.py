@@ -1,0 +1,253 @@
+"""Lets a result commit only if no process failed in it more often than is usual for its revision.
+
+Set-up code fails in the same way in every task. A bad input or a bad machine does not. So the usual
+list is what the revision's first three tasks all had, on two hosts.
+
+Until the list is in force, a result with a failed process waits on its worker and holds no slot.
+The wait ends early if no further task or host can be had, but two attempts must always agree.
+See journal/cut-outputs.md.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import partial
+
+from msgspec.structs import replace
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.usual import SAMPLE_ATTEMPTS, SAMPLE_HOSTS, SAMPLE_TASKS, Usual
+from carousel.core.context import Context
+from carousel.core.peers.presence import UP
+from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue, Worker
+from carousel.core.tasks.dispatch import Dispatcher
+from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.workforce import Workforce
+from carousel.protocol import excuses
+from carousel.protocol.worker import Ended, Result, Verdicts
+
+MAX_HOSTS_ASKED = 3  # for a result from a second host
+
+
+@dataclass(eq=False, slots=True)
+class _Wait:
+    """The results of one revision that wait for its list."""
+
+    queue: TaskQueue
+    revision: int
+    sampled_at: float  # when the list last changed
+    busy_at: float  # when a further task last seemed to be on its way
+    runs: dict[Run, None] = field(default_factory=dict)
+    host_due_at: float = math.inf  # by then a second host must have started an attempt
+    asked: dict[str, Run | None] = field(default_factory=dict)  # by host: the attempt given to it
+
+
+class UsualFailures:
+    def __init__(
+        self,
+        context: Context,
+        parts: tuple[TaskQueues, Workforce, Dispatcher],
+        awaits_workers: Callable[[], bool],
+        gets_files: Callable[[TaskQueue], bool],
+    ) -> None:
+        """`gets_files` says whether tape is at work, with room for more of a campaign's files."""
+        self._context, self._awaits_workers, self._gets_files = context, awaits_workers, gets_files
+        self._queues, self._workforce, self._dispatcher = parts
+        self._workforce.screen = self._screen
+        self._waits: dict[tuple[int, int], _Wait] = {}  # by campaign and revision
+
+    def _screen(self, worker: Worker, results: list[Result]) -> list[Result]:
+        """Return the results that do not wait. The unusual ones among them can no longer win."""
+        return [it for it in results if it.handled is None or not self._must_wait(worker, it)]
+
+    def _must_wait(self, worker: Worker, result: Result) -> bool:
+        campaign, counts = self._context.catalog.campaigns[result.campaign], result.handled or {}
+        log_tail, result.log_tail = result.log_tail, ""  # it stays out of the log of commits
+        usual = campaign.facts.usual.get(result.revision)
+        if (usual and not (usual.counts or counts)) or not _can_win(campaign, result):
+            return False
+        counts = excuses.without(counts, campaign.spec.may_fail)
+        if result.is_sample:
+            usual = self._sample(campaign, result, counts, worker.host.name)
+        else:
+            usual = _list_of(campaign, result.revision)
+        excess = usual.excess(counts) if usual else {}
+        if not counts or (usual and usual.in_force and not excess):
+            return False
+        if (run := worker.runs.get(result.attempt)) and not excess:
+            self._wait(run, result.revision)
+            return True
+        if run and usual:
+            self._workforce.end(run, _failure(campaign, result, excess, usual, log_tail))
+        self._void(campaign, result.task, result.attempt)
+        return False
+
+    def _sample(
+        self, campaign: Campaign, result: Result, counts: dict[str, int], host: str
+    ) -> Usual:
+        before = _list_of(campaign, result.revision) or Usual(counts)
+        usual = before.with_sample(counts, result.task, host, result.attempt)
+        self._record(campaign, result.revision, usual)
+        return usual
+
+    def _record(self, campaign: Campaign, revision: int, usual: Usual) -> None:
+        context = self._context
+        if usual != campaign.facts.usual.get(revision):
+            context.record(r.UsualChanged(context.now, campaign.id, revision, usual))
+            if wait := self._waits.get((campaign.id, revision)):
+                wait.sampled_at = wait.busy_at = context.now
+                context.timers.set(context.now, self._look, wait)
+
+    def _void(self, campaign: Campaign, task: int, attempt: int) -> None:
+        """Have the attempt's result refused, and its output collected."""
+        if campaign.can_win(task, attempt):
+            now = self._context.now
+            self._context.record(r.AttemptsVoided(now, campaign.id, r.pack([task]), [attempt + 1]))
+
+    def _wait(self, run: Run, revision: int) -> None:
+        context, key = self._context, (run.queue.id, revision)
+        if not (wait := self._waits.get(key)):
+            wait = self._waits[key] = _Wait(run.queue, revision, context.now, context.now)
+        if not wait.runs:
+            context.timers.set(context.now, self._look, wait)
+        wait.runs[run] = None
+        self._workforce.put_off(run)
+        context.send(run.worker.last_peer, Verdicts(waiting=[run.attempt]))
+
+    def _release(self, wait: _Wait, runs: list[Run]) -> None:
+        """Have the workers offer these again. One that has lost its link does so unasked."""
+        for run in runs:
+            del wait.runs[run]
+            if run.worker.peer is not None:
+                self._context.send(run.worker.peer, Verdicts(stale=[run.attempt]))
+
+    def _run_again(self, wait: _Wait, runs: list[Run]) -> None:
+        for run in runs:
+            self._workforce.lose(run)
+            self._void(wait.queue.campaign, run.task, run.attempt)
+        self._release(wait, runs)
+
+    def _look(self, wait: _Wait) -> None:
+        context, queue, campaign = self._context, wait.queue, wait.queue.campaign
+        usual = _list_of(campaign, wait.revision) or Usual({})
+        wait.runs = {run: None for run in wait.runs if run.worker.runs.get(run.attempt) is run}
+        over = [run for run in wait.runs if usual.in_force or not _can_win(campaign, run)]
+        self._release(wait, over)
+        if context.now >= wait.host_due_at or usual.in_force:
+            placed = [run for run in wait.asked.values() if run and run.started == NOT_STARTED]
+            self._workforce.cancel(placed, only_waiting=True)
+            wait.asked = dict.fromkeys(wait.asked)
+        if usual.in_force or not (wait.runs or (queue.live and queue.at_work)):
+            del self._waits[queue.id, wait.revision]
+            context.timers.cancel(self._look, wait)
+            return
+        context.timers.set(context.now + context.durations.usual_look_s, self._look, wait)
+        if wait.runs and not self._awaits_workers():
+            self._seek_samples(wait, usual)
+
+    def _seek_samples(self, wait: _Wait, usual: Usual) -> None:
+        """Wait for further samples, ask for one, or put the list in force with those it has."""
+        queue, context = wait.queue, self._context
+        if wait.revision != queue.campaign.revision:  # no further attempt will run it
+            self._run_again(wait, list(wait.runs))
+            return
+        pending = self._pending(wait)
+        awaits_tasks = len(usual.tasks) < SAMPLE_TASKS and (bool(pending) or self._has_more(wait))
+        if not awaits_tasks and wait.host_due_at == math.inf:
+            wait.host_due_at = context.now + context.durations.second_host_s
+        if self._awaits_host(wait, usual, pending, may_repeat=not awaits_tasks) or awaits_tasks:
+            if not pending:  # a worker that drains would otherwise stay for these alone
+                self._run_again(wait, [run for run in wait.runs if run.worker.leaving])
+        elif len(usual.attempts) < SAMPLE_ATTEMPTS:
+            self._run_again(wait, [next(iter(wait.runs))])
+        else:
+            self._record(queue.campaign, wait.revision, replace(usual, in_force=True))
+
+    def _pending(self, wait: _Wait) -> list[Run]:
+        """Return the campaign's attempts that may yet give a sample. Hung ones are left out."""
+        now, durations = self._context.now, self._context.durations
+        began_after = now - wait.queue.patience_s(durations)
+        began_before = wait.sampled_at + durations.further_task_s
+        return [
+            run
+            for runs in wait.queue.runs.values()
+            for run in runs
+            if run.in_slot and run.cramped_since == math.inf and run.worker.presence.state is UP
+            if began_after < (now if run.started == NOT_STARTED else run.started) < began_before
+        ]
+
+    def _has_more(self, wait: _Wait) -> bool:
+        """Say whether a further task is worth waiting for. It may need a waiting result's room."""
+        queue, now, durations = wait.queue, self._context.now, self._context.durations
+        if queue.open_tasks <= len(wait.runs) + len(queue.parked) and not queue.forming:
+            return False
+        may_start = queue.slots and (queue.startable_tasks() or queue.resting)
+        if may_start or queue.campaign.facts.paused or self._is_fed(queue):
+            wait.busy_at = now
+        due_at = min(wait.busy_at + durations.stall_s, wait.sampled_at + durations.further_task_s)
+        return now < due_at
+
+    def _is_fed(self, queue: TaskQueue) -> bool:
+        """Say whether inputs are on their way to it: from tape, or from the campaigns above it."""
+        step = queue.campaign.step
+        above = [self._queues.all[it.id] for it in step.parent.family] if step else []
+        return self._gets_files(queue) or any(it.runs or self._is_fed(it) for it in above)
+
+    def _awaits_host(
+        self, wait: _Wait, usual: Usual, pending: list[Run], *, may_repeat: bool
+    ) -> bool:
+        """Say whether a second host will give a sample, and give one a task if none has any.
+
+        With no ready task, that is a waiting one if `may_repeat`.
+        """
+        queue, is_late = wait.queue, self._context.now >= wait.host_due_at
+        if len(usual.hosts) >= SAMPLE_HOSTS:
+            return False
+        elsewhere = [run for run in pending if run.worker.host.name not in usual.hosts]
+        if any(run.started != NOT_STARTED or not is_late for run in elsewhere):
+            return True
+        if is_late or queue.hosts < SAMPLE_HOSTS or len(wait.asked) >= MAX_HOSTS_ASKED:
+            return False
+        if not (queue.ready_tasks() or may_repeat):
+            return True
+        tried = {*usual.hosts, *wait.asked}
+        workers = [it for it in self._workforce.suited(queue) if it.host.name not in tried]
+        with_room = [it for it in workers if it.load <= it.most and it.has(queue.needs, it.taken)]
+        if with_room and self._dispatcher.may_place(queue):
+            if not queue.ready_tasks():
+                self._run_again(wait, [next(iter(wait.runs))])
+            worker = min(with_room, key=partial(_rank, queue))
+            wait.asked[worker.host.name] = self._dispatcher.place_on(queue, worker)
+        return bool(workers)
+
+
+def _rank(queue: TaskQueue, worker: Worker) -> tuple[bool, float]:
+    """Rank a worker by whether its host has failed, and then by how soon it has a free slot."""
+    return worker.host.name in queue.breaker.losses, (worker.load + 1) / worker.slots
+
+
+def _can_win(campaign: Campaign, attempt: Result | Run) -> bool:
+    return campaign.can_win(attempt.task, attempt.attempt)
+
+
+def _list_of(campaign: Campaign, revision: int) -> Usual | None:
+    """Return the campaign's own list, or else what an earlier member of its family has learned."""
+    if usual := campaign.facts.usual.get(revision):
+        return usual
+    others = (member.facts.usual.get(revision) for member in reversed(campaign.family))
+    return next((usual.for_a_redo() for usual in others if usual and usual.in_force), None)
+
+
+def _failure(
+    campaign: Campaign, result: Result, excess: dict[str, int], usual: Usual, log_tail: str
+) -> Ended:
+    lines = [
+        f"{name} happened {n} time{'s' * (n > 1)} in this attempt, and the revision's usual count "
+        f"is {usual.counts.get(name, 0)}"
+        for name, n in list(excess.items())[: excuses.NAMED_AT_MOST]
+    ]
+    advice = excuses.advice(campaign.name, campaign.spec.may_fail, excess)
+    tail = "\n".join([log_tail, *lines, advice]).lstrip("\n")
+    names = result.attempt, result.campaign, result.task, result.revision
+    return Ended(*names, result.seconds, "failed", f"unusual failure {next(iter(excess))}", tail)

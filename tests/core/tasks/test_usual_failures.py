@@ -1,0 +1,290 @@
+"""A result commits only if its processes failed no more often than is usual for its revision."""
+
+import pytest
+
+from carousel.core.catalog import snapshot
+from carousel.core.catalog.usual import Usual
+from carousel.core.durations import Durations
+from carousel.protocol.commands import Amend, SettingsChange
+from carousel.sim.workers import Worker
+from tests.support.failing_pilots import fail_at_once, starts
+from tests.support.productions import Works
+from tests.support.scheduler import Site, each, inventory, tidy
+
+SET_UP = {"which:1": 2}
+CUT = SET_UP | {"gzip:1": 1}
+ONE_SLOT, ONE_HOST, TWO_HOSTS = {"grid": (1, 1)}, {"grid": (1, 4)}, {"grid": (2, 1)}
+
+
+@pytest.fixture
+def failing(monkeypatch):
+    """Return a call that takes a function from an attempt and its host to its handled failures."""
+    store = Worker._store
+
+    def set_rule(rule, is_sample=lambda attempt: True):
+        def storing(worker, run):
+            if result := store(worker, run):
+                result.handled = rule(run.attempt, worker.host)
+                result.is_sample, result.log_tail = is_sample(run.attempt), "its log"
+            return result
+
+        monkeypatch.setattr(Worker, "_store", storing)
+
+    return set_rule
+
+
+def usual(site, name="reco", revision=1):
+    found = site.catalog.campaign(name).facts.usual.get(revision)
+    return found.counts if found and found.in_force else None
+
+
+def hosts_of(site, task):
+    return {run.worker.host for run in site.runs if run.attempt.task == task}
+
+
+def run_out(site, name="reco"):
+    site.until(lambda: not site.status(name).open)
+    return site.status(name)
+
+
+@pytest.mark.parametrize("pools", [ONE_SLOT, ONE_HOST, TWO_HOSTS, None])
+@pytest.mark.parametrize("limit", [0, 1])
+def test_results_that_wait_for_the_list_are_kept(failing, pools, limit):
+    failing(lambda *_: SET_UP)
+    site = Site(tidy(12), pools=pools)
+    site.submit("reco", each(range(12)), max_running=limit)
+    site.finish()
+    assert starts(site) == dict.fromkeys(range(12), 1) and usual(site) == SET_UP
+    told = [it.what for it in site.catalog.campaign("reco").facts.decisions if "usual" in it.what]
+    assert told == ["usual failures of revision 1: which:1 (2 times)"]
+
+
+def test_a_result_with_no_failed_process_waits_for_nothing(failing):
+    failing(lambda *_: {})
+    site = Site(tidy(1))
+    site.submit("reco", each([0]))
+    site.finish()
+    assert site.ends["reco"] == site.runs[0].end_s and len(site.runs) == 1
+
+
+@pytest.mark.parametrize("pools", [ONE_SLOT, ONE_HOST, TWO_HOSTS])
+@pytest.mark.parametrize("bad", [{0}, {0, 1}, {2}, {7}])
+@pytest.mark.parametrize("set_up", [{}, SET_UP])
+def test_a_cut_input_is_held_wherever_it_comes(failing, pools, bad, set_up):
+    failing(lambda attempt, _: set_up | ({"gzip:1": 1} if attempt.task in bad else {}))
+    site = Site(tidy(8), pools=pools)
+    site.submit("reco", each(range(8)))
+    status = run_out(site)
+    assert (status.committed, status.held) == (8 - len(bad), len(bad)) and usual(site) == set_up
+    stored = {key.task for node in site.nodes.storage.values() for key in node.outputs.values()}
+    assert not stored & bad
+
+
+def test_the_failure_says_what_to_do_and_that_works(failing):
+    failing(lambda attempt, _: {"which:1": 2 + (attempt.task == 3)})
+    site = Site(tidy(4))
+    site.submit("reco", each(range(4)), may_fail=["grep:1"])
+    assert run_out(site).held == 1
+    [group] = site.catalog.campaign("reco").facts.failure_groups["cause"].values()
+    assert group.latest.cause == "unusual failure which:1"
+    assert group.latest.log_tail.startswith("its log\nwhich:1 happened 3 times")
+    assert group.latest.log_tail.endswith("carousel amend reco --may-fail grep:1,which:1")
+    site.command(Amend(campaign="reco", settings=SettingsChange(may_fail=["grep:1", "which:1"])))
+    site.tell("reco", "retry")
+    assert run_out(site).committed == 4
+
+
+@pytest.mark.parametrize(("pools", "hosts"), [(ONE_SLOT, 1), (ONE_HOST, 1), (TWO_HOSTS, 2)])
+def test_an_only_task_runs_twice(failing, pools, hosts):
+    failing(lambda *_: SET_UP)
+    site = Site(tidy(1), pools=pools)
+    site.submit("reco", each([0]), retries=0)
+    site.finish()
+    assert len(site.runs) == 2 and len(hosts_of(site, 0)) == hosts
+    assert site.ends["reco"] == site.runs[0].start_s + 40 and not site.status("reco").failures
+
+
+def test_a_passing_fault_of_an_only_task_does_not_commit(failing):
+    failing(lambda attempt, _: SET_UP if attempt.number else CUT)
+    site = Site(tidy(1), pools=ONE_SLOT)
+    site.submit("reco", each([0]))
+    site.finish()
+    assert site.catalog.campaign("reco").attempt[0] == site.runs[1].attempt.attempt
+    assert usual(site) == SET_UP
+
+
+@pytest.mark.parametrize("pools", [ONE_SLOT, TWO_HOSTS])
+def test_two_tasks_judge_each_other(failing, pools):
+    failing(lambda attempt, _: SET_UP if attempt.task else CUT)
+    site = Site(tidy(2), pools=pools)
+    site.submit("reco", each([0, 1]))
+    assert run_out(site).held == 1 and starts(site)[1] == 1
+
+
+def test_a_first_task_waits_for_a_second_that_is_long_on_tape(failing):
+    site = Site(inventory([0, 1], [19_000, 19_000]), drives=1, pools=ONE_SLOT)
+    failing(lambda attempt, _: CUT if attempt.task == site.runs[0].attempt.task else SET_UP)
+    site.submit("reco", each([0, 1]), seconds=1)
+    assert run_out(site).held == 1 and site.runs[1].start_s > site.runs[0].end_s + 100
+
+
+@pytest.mark.parametrize("tasks", [1, 2, 5])
+@pytest.mark.parametrize("bad", [0, 1])
+def test_the_list_cannot_come_from_one_bad_host_that_is_far_quicker(failing, tasks, bad):
+    site = Site(tidy(5), pools=TWO_HOSTS)
+    fail_at_once(worker := site.nodes.workers[bad])
+    start = worker._start
+
+    def without_its_status(attempt, now):
+        start(attempt, now)
+        worker.running[attempt.attempt].failing = False
+
+    worker._start = without_its_status
+    failing(lambda _, host: CUT if host == worker.host else SET_UP)
+    site.submit("reco", each(range(tasks)), seconds=1.1 * Durations().further_task_s)
+    site.until(lambda: not site.status("reco").open, 10**6)
+    winners = set(site.catalog.campaign("reco").attempt.tolist())
+    assert site.status("reco").committed == tasks and usual(site) == SET_UP
+    assert not any(run.worker is worker and run.attempt.attempt in winners for run in site.runs)
+
+
+def test_a_second_host_that_comes_later_still_shortens_the_list(failing):
+    site = Site(tidy(40), pools={"grid": (1, 1), "late": (1, 1)})
+    site.set_pool("late", False)
+    failing(lambda _, host: CUT if host == site.nodes.workers[0].host else SET_UP)
+    site.submit("reco", each(range(40)))
+    site.until(lambda: usual(site) == CUT)
+    site.set_pool("late", True)
+    site.finish()
+    assert usual(site) == SET_UP
+
+
+@pytest.mark.parametrize("trouble", ["busy", "fails"])
+def test_a_second_host_that_gives_no_result_holds_nothing_up_for_long(failing, trouble):
+    site = Site(tidy(2), pools=TWO_HOSTS)
+    if trouble == "busy":
+        site.submit("long", each([1]), seconds=50_000)
+        site.until(lambda: site.runs)
+    else:
+        fail_at_once(site.nodes.workers[1])
+    failing(lambda *_: SET_UP)
+    site.submit("reco", each([0]))
+    site.until(lambda: site.status("reco").committed, Durations().second_host_s + 200)
+
+
+def test_a_buffer_that_holds_one_task_does_not_wait_for_a_second(failing):
+    failing(lambda *_: SET_UP)
+    site = Site(tidy(5), shares=(1, 0.1, 0.1), pools=ONE_SLOT)
+    site.submit("reco", each(range(5)))
+    site.until(lambda: site.status("reco").committed == 5, 600)
+    assert len(site.runs) == 6
+
+
+def test_an_early_list_is_shortened_by_the_next_tasks(failing):
+    failing(lambda attempt, _: SET_UP if attempt.task in (1, 2) else CUT)
+    site = Site(tidy(4), shares=(1, 0.1, 0.1), pools=ONE_SLOT)
+    site.submit("reco", each(range(4)))
+    assert run_out(site).held == 1 and usual(site) == SET_UP
+
+
+@pytest.mark.parametrize("finished", [1, 2, 5])
+def test_the_list_and_the_waiting_results_outlast_a_failover(failing, finished):
+    failing(lambda attempt, _: CUT if attempt.task > 4 else SET_UP)
+    site = Site(tidy(8), pools=ONE_SLOT)
+    site.submit("reco", each(range(8)))
+    site.until(lambda: len(site.runs) > finished)
+    site.fail_over()
+    assert run_out(site).held == 3 and [starts(site)[task] for task in range(5)] == [1] * 5
+
+
+def test_a_result_that_is_offered_again_is_no_second_sample():
+    first = Usual(CUT).with_sample(CUT, 0, "a", 7)
+    assert first.with_sample(CUT, 0, "a", 7) == first and first.attempts == (7,)
+
+
+def test_the_list_is_in_a_checkpoint(failing):
+    failing(lambda *_: SET_UP)
+    site = Site(tidy(4))
+    site.submit("reco", each(range(4)))
+    site.finish()
+    facts, _ = snapshot.take(site.catalog, whole=True)
+    [stored] = snapshot.msgspec.msgpack.decode(facts, type=snapshot.AllFacts).campaigns
+    assert stored.usual == site.catalog.campaign("reco").facts.usual and stored.usual[1].counts
+
+
+@pytest.mark.parametrize("finished", [1, 4])
+def test_a_new_revision_starts_anew(failing, finished):
+    failing(lambda attempt, _: SET_UP if attempt.revision == 1 else {"git:128": 1})
+    site = Site(tidy(12), pools=ONE_SLOT)
+    site.submit("reco", each(range(12)))
+    site.until(lambda: len(site.runs) > finished)
+    site.command(Amend(campaign="reco", command=["other"]))
+    site.finish()
+    assert usual(site, revision=2) == {"git:128": 1} and not site.status("reco").failures
+
+
+def test_a_later_call_of_a_function_is_judged_but_is_no_sample(failing):
+    def rule(attempt, _):
+        return {"gzip:1": 1} if attempt.task == 5 else {} if attempt.task % 2 else SET_UP
+
+    failing(rule, is_sample=lambda attempt: not attempt.task % 2)
+    site = Site(tidy(8), pools=ONE_SLOT)
+    site.submit("reco", each(range(8)))
+    assert run_out(site).held == 1 and usual(site) == SET_UP
+
+
+def test_a_cancel_lets_the_workers_forget_what_waits(failing):
+    failing(lambda *_: SET_UP)
+    site = Site(tidy(3), pools=ONE_SLOT)
+    site.submit("reco", each(range(3)))
+    site.until(lambda: len(site.runs) == 2)
+    assert site.nodes.workers[0].finished
+    site.tell("reco", "cancel")
+    site.until(lambda: not site.nodes.workers[0].finished, 5)
+
+
+def test_a_pause_keeps_what_waits(failing):
+    failing(lambda *_: SET_UP)
+    site = Site(tidy(3), pools=ONE_SLOT)
+    site.submit("reco", each(range(3)))
+    site.until(lambda: site.runs)
+    site.tell("reco", "pause")
+    site.wait(600)
+    site.tell("reco", "resume")
+    site.finish()
+    assert len(site.runs) == 3
+
+
+def test_a_task_whose_fellows_all_fail_outright_still_commits(failing):
+    failing(lambda *_: SET_UP)
+    site = Site(tidy(4))
+    site.submit("reco", each(range(4)), fails=dict.fromkeys([1, 2, 3], 10**6))
+    status = run_out(site)
+    assert (status.committed, status.held) == (1, 3)
+
+
+@pytest.mark.parametrize("reading", [{}, {"group_by": "all"}, {"with_raw": True}])
+@pytest.mark.parametrize("pools", [ONE_SLOT, TWO_HOSTS])
+def test_a_step_and_its_parent_each_learn_a_list(failing, reading, pools):
+    failing(lambda attempt, _: {f"program{attempt.campaign}:1": 1})
+    site = Works(pools=pools)
+    site.head("reco", intermediate=True)
+    site.step("skim", "reco", reading)
+    site.until(lambda: site.catalog.campaign("skim").ended, 1_000)
+    assert [usual(site, name) for name in ("reco", "skim")] == [
+        {"program0:1": 1},
+        {"program1:1": 1},
+    ]
+    assert not site.status("skim").failures
+
+
+@pytest.mark.parametrize(("again", "commits"), [(SET_UP, 1), (CUT, 0), ({"which:1": 1}, 1)])
+def test_a_redo_of_one_task_starts_from_its_roots_list(failing, again, commits):
+    failing(lambda attempt, _: again if attempt.campaign else SET_UP)
+    site = Works()
+    site.head("reco")
+    site.finish("reco")
+    site.redo("reco", [2])
+    assert run_out(site, "fix").committed == commits
+    assert usual(site, "fix") == (again if commits else SET_UP)
+    assert not commits or len(site.runs) == 7
