@@ -41,8 +41,17 @@ class Bench:
         inputs = inputs or [self.storage.stage(self.content)]
         job = Job(attempt(number, *inputs, name=name), payload(*command, **fields))
         job.attempt.number = tries
-        (await self.runner.run(job, self.storage)).discard()
+        (output := await self.runner.run(job, self.storage)).discard()
+        self.handled, self.is_sample, self.log_tail = output.handled
         return self.storage.outputs[number]
+
+    async def failures_of(self, *command, **options):
+        """Return what the leader is told of a result's failed processes, or None with no result."""
+        try:
+            await self.run(*command, **options)
+        except NoResult:
+            return None
+        return self.handled
 
     async def fail(self, *command, **options):
         with pytest.raises(NoResult) as raised:

@@ -1,24 +1,17 @@
 """Failures that Bash lets pass, what the manual advises, and the sound lines that look the same."""
 
+import gzip
 import os
 import shutil
-import subprocess
 
 import pytest
 
+from carousel.core.catalog.usual import Usual
 from carousel.protocol.shell import SCRIPT
 from carousel.worker.job import NoResult
-from tests.support.expected_failures import known
 
 OCTAL = "printf 'echo $((08))\\necho\\n' > s; "
 LOOP = "while read -r run; do :; done < absent"
-CATCHES_CRASH = """
-#include <setjmp.h>
-#include <signal.h>
-sigjmp_buf prompt;
-void back(int number) { siglongjmp(prompt, 1); }
-int main(void) { signal(SIGSEGV, back); if (!sigsetjmp(prompt, 1)) *(volatile int *)8 = 1; }
-"""
 needs_tcsh = pytest.mark.skipif(not shutil.which("tcsh"), reason="tcsh is not installed")
 needs_old_bash = pytest.mark.skipif("OLD_BASH" not in os.environ, reason="set OLD_BASH to a 4.4")
 
@@ -37,48 +30,62 @@ def old_env(tmp_path):
     return {"PATH": f"{folder}:{os.defpath}"}
 
 
-@known("Bash goes on, and sound lines look the same")
+@pytest.mark.parametrize(
+    "lines",
+    [
+        "(trap 'rm t' EXIT; echo > t; seq 500000; mv t {output}) | head -n 1",
+        "{ seq 500000; echo > {output}/o; } | head -n 1",
+        "( flock 9; seq 500000; echo >&9 ) 9> {output}/o | head -n 1",
+    ],
+)
+async def test_a_stage_that_head_ends_before_its_first_file_fails(bench, lines):
+    assert not await commits(bench, lines)
+
+
 @pytest.mark.parametrize(
     "lines",
     [
         "zcat {input} > o && cksum o",
         'echo "$(zcat {input})"',
-        "(trap 'rm t' EXIT; echo > t; seq 500000; mv t {output}) | head -n 1",
-        "{ seq 500000; echo > {output}/o; } | head -n 1",
-        "( flock 9; seq 500000; echo >&9 ) 9> {output}/o | head -n 1",
+        'sort <<< "$(zcat {input})"',
+        "for x in $(zcat {input}); do :; done",
+        "export x=$(zcat {input})",
         "echo 'f() { set +'e'; }' > s; source ./s; eval :; f; zcat {input}",
-        'python3 -c \'import os, subprocess as s; p = s.Popen(["false"]);'
-        " os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)'",
+        'python3 -c \'import os, subprocess as s, sys; p = s.Popen(["zcat", sys.argv[1]]);'
+        " os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOWAIT)' {input}",
         "main() { zcat {input}; echo; }; main || exit 1",
         "echo 'trap : E'RR'; f() { set +'e'; }' > s; source ./s; f; zcat {input}",
-        "echo 'f() { set +'e'; }; g() { false; :; }' > s; source ./s; f; g",
+        "echo 'f() { set +'e'; }; g() { zcat $1; :; }' > s; source ./s; f; g {input}",
         "echo 'f() { set +'e'; }' > s; source ./s; f; zcat {input} # it's no set +e",
-        OCTAL + "source ./s",
-        OCTAL + 'eval "$(cat s)"',
+        pytest.param("tcsh -fc 'zcat | sort; echo done' < {input}", marks=needs_tcsh),
+        pytest.param("tcsh -fc 'zcat < $CAROUSEL_INPUT & wait'", marks=needs_tcsh),
     ],
 )
-async def test_a_script_stops_at_any_failure(bench, lines):
-    assert not await commits(bench, lines)
+async def test_a_failure_after_which_a_script_goes_on_is_unusual(bench, lines):
+    command = SCRIPT, f"which absent || :; {lines}\necho", ">", "x"
+    bench.content = gzip.compress(b"data")
+    usual = Usual(await bench.failures_of(*command))
+    bench.content = bench.content[:-9]
+    assert "gzip:1" in usual.excess(await bench.failures_of(*command))
 
 
-@needs_tcsh
-@known("sound scripts of tcsh look the same")
-@pytest.mark.parametrize("lines", ["cat absent | sort; echo done", "cat absent & wait"])
-async def test_a_failed_stage_of_tcsh_fails_the_attempt(bench, lines):
-    assert not await commits(bench, f"tcsh -fc '{lines}'")
+@pytest.mark.parametrize(
+    "lines",
+    [
+        OCTAL + "source ./s",
+        OCTAL + 'eval "$(cat s)"',
+        "echo 'f() { set +'e'; }; g() { false; :; }' > s; source ./s; f; g",
+    ],
+)
+async def test_an_error_after_which_no_process_fails_is_not_seen(bench, lines):
+    """The manual states this limit. The last test here has sound lines that look the same."""
+    assert await commits(bench, lines) and not bench.handled
 
 
 @needs_tcsh
 @pytest.mark.parametrize("lines", ["cat {input} optional | sort; echo", "cat absent | cat || echo"])
 async def test_a_sound_script_of_tcsh_that_looks_the_same_commits(bench, lines):
     assert await commits(bench, f"tcsh -fc '{lines}'")
-
-
-@known("a program that probes its memory does the same")
-async def test_a_program_that_catches_its_own_crash_fails_the_attempt(bench, tmp_path):
-    build = "gcc", "-x", "c", "-", "-o", tmp_path / "prompt"
-    subprocess.run(build, input=CATCHES_CRASH, text=True, check=True)
-    assert not await commits(bench, f"{tmp_path}/prompt")
 
 
 @needs_old_bash
@@ -121,10 +128,10 @@ async def test_it_runs_what_only_looks_like_that(bench, old_env, lines):
 
 
 @needs_old_bash
-@known("only the script's own lines are searched")
-async def test_an_old_bash_stops_in_a_sourced_file(bench, old_env, tmp_path):
+async def test_an_old_bash_goes_on_in_a_sourced_file(bench, old_env, tmp_path):
+    """The manual states this limit: no process fails."""
     (tmp_path / "s").write_text(f"{LOOP}\necho")
-    assert not await commits(bench, f"source {tmp_path}/s", env=old_env)
+    assert await commits(bench, f"source {tmp_path}/s", env=old_env) and not bench.handled
 
 
 @pytest.mark.parametrize(
@@ -155,8 +162,6 @@ async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
         "printf 'echo rate $((9 / 0)) >&2\\necho' > s; source ./s",
         "main() { rm absent; echo; }; main || exit 1",
         "echo 'f() { set +'e'; }; g() { which absent; set -e; }' > s; source ./s; f; g",
-        "{ seq 500000; : ; } | head -n 1",
-        "(trap 'rm t' EXIT; echo > t; seq 500000; cat t) | head -n 1",
     ],
 )
 async def test_the_twin_of_a_failure_that_passes_has_a_whole_output_and_commits(bench, lines):

@@ -119,10 +119,10 @@ async def test_a_child_that_linux_reaps_for_its_parent_is_an_orphan(bench, ignor
     assert why.cause == "exit 1 in the background"
 
 
-async def test_a_failure_names_the_file_that_a_lost_reader_has_cut_off(bench):
+async def test_a_stage_that_is_no_plain_filter_fails_if_it_loses_its_reader(bench):
     command = "sh", "-c", "seq 500000 | tee {output}/all | head"
     why = await bench.fail(*command)
-    assert "lost its reader, but it also wrote to /" in why.log_tail and "out/all" in why.log_tail
+    assert "tee failed in a pipeline before `| head`, with signal 13" in why.log_tail
     assert line_to_add(why)["may_fail"][3:] == ["tee:PIPE"]
     assert await bench.run(*command, **line_to_add(why))
 

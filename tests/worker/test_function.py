@@ -218,3 +218,22 @@ def test_a_sent_modules_exit_work_is_seen_though_its_home_has_another_path(monke
     module = compile("import atexit; atexit.register(int)", "/scratch/home/sent/m.py", "exec")
     exec("exec(module, {})", {"__name__": "importlib._bootstrap", "module": module})
     assert process._has_exit_work
+
+
+@pytest.mark.parametrize("call", [True], indirect=True)
+async def test_each_call_reports_its_own_failed_processes(bench, call):
+    told, pids = [], set()
+    for code in ("", "subprocess.run('false')", ""):
+        pids.add((await call(code))["pid"])
+        told.append((bench.handled, bench.is_sample))
+    assert told == [({}, True), ({"false:1": 1}, False), ({}, False)] and len(pids) == 1
+
+
+@pytest.mark.parametrize("call", [True], indirect=True)
+async def test_imports_with_a_failed_process_are_repeated_for_three_samples(bench, call, tmp_path):
+    (tmp_path / "reco.py").write_text(f"{MODULE}subprocess.run('false')")
+    told = []
+    for _ in range(4):
+        await call()
+        told.append((bench.handled, bench.is_sample))
+    assert told == [({"false:1": 1}, True)] * 3 + [({}, False)]

@@ -9,7 +9,6 @@ import pytest
 
 from carousel.protocol import template
 from carousel.protocol.shell import SCRIPT
-from carousel.worker.job import NoResult
 from tests.support.bench import (
     line_to_add,
 )
@@ -124,10 +123,9 @@ BROKEN = [
     "w() { while echo a >> all; do echo; done; }; ( mkfifo f; head -n 1 f & w > f ) & wait",
     "w() { while echo a >> all; do echo; done; }; ( until [ -p f ]; do :; done; w > f ) &"
     " mkfifo f; head -n 1 f; wait",
-    "{ echo a > $CAROUSEL_OUTPUT/a.pyc; yes; } | head -n 1",
+    "{ yes || exit; echo a > $CAROUSEL_OUTPUT/a.pyc; } | head -n 1",
     "perl -e 'open STDOUT, q(|head); open F, q(>a); print F 1; close F; print qq(1\\n) while 1'"
     " & wait",
-    "yes 3<> $CAROUSEL_OUTPUT/o | head -n 1",
     'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "$FILLS_LATER" | head -n 1',
     'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "$SELECTS" | head -n 1',
     '"$PYTHON" -c "from signal import *; signal(13, SIG_DFL); $LOCKS" $CAROUSEL_OUTPUT/o | :',
@@ -139,7 +137,6 @@ BROKEN = [
     "mkfifo f; for n in 1 2; do echo a > $n; seq 500000 || exit; done > f & head -n 1 f; wait",
     "seq 500000 | awk '{ print | \"gzip > $PWD/all\"; print }' | head -n 1",
     "seq 500000 | awk '{ print | \"sort | gzip > all\"; print }' | head -n 1",
-    "sh -c '{ tail --pid=$$ -s 0.01 -f /dev/null; sh -c \"echo > all\"; } & exec yes' | head -n 1",
     "sh -c 'seq 500000 | tee all; true' | head -n 1",
     "{ echo >&2; } > all 2>&1; seq 500000 | tee -a all | head -n 1",
     "for n in 1 2; do sh -c 'echo >&2' > $n 2>&1; seq 500000 || exit; done | head -n 1",
@@ -154,7 +151,7 @@ BROKEN = [
     "mkfifo f; head -n 1 f & g() { yes; }; { g > f || true; zcat $IN; exit; } > o & wait",
 ]
 
-# The status is handed to a program, which discards it.
+# The status is handed to a program, which discards it. Only the usual list can stop these.
 OWN_DECISION = [
     '"$PYTHON" -c "${CHECKS_FOR_ITSELF%assert*}"',
     "zcat $IN > o",
@@ -164,13 +161,13 @@ OWN_DECISION = [
 
 SOUND = [
     "seq 1000000 | head -n 1",
-    "\"$PYTHON\" -c 'while True: print(1)' | head -n 1",
-    "echo /dev/zero | xargs cat | head -c 1",
+    "yes 3<> $CAROUSEL_OUTPUT/o | head -n 1",
+    "sh -c '{ tail --pid=$$ -s 0.01 -f /dev/null; sh -c \"echo > all\"; } & exec yes' | head -n 1",
     "grep absent /dev/null | wc -l",
     "grep -c absent /dev/null | cat",
     "echo a | diff - /dev/null | wc -l",
     "x=$(cat absent || true); x=$(cat absent) || x=$(zcat $IN) || true",
-    "echo a | cat absent || true",
+    ": | cat absent || true",
     "{ zcat $IN || true; } | sort",
     "{ cat absent; echo; } | cat",
     "{ x=$(cat absent >&2) || true; } 2>&1 | cat",
@@ -184,45 +181,24 @@ SOUND = [
     "(trap 'rm -f t' EXIT; cat absent || true; x=$(cat absent); cat absent; true) & sleep 0.3",
     "bash -c 'cat absent 2> >(grep -v absent >&2) || true'",
     f"grep absent /dev/null & {REAPED}; ls",
-    "echo 'cat absent || (exit 1) || x=$(false) || echo | (exit 1) || :' > s; bash s & sh s & wait",
-    "sh -c 'seq 1000; sleep 0.1; echo; exit 2' 2>&1 | head -n 1",
-    "head -c 1 <<EOF\n$(seq 100000)\nEOF",
+    "echo 'cat absent || (exit 1) || x=$(false) || : | (exit 1) || :' > s; bash s & sh s & wait",
     "mkfifo f; yes > f & head -n 1 f; wait",
     "x=$( (false) || /bin/false || true ); g() { /bin/false || (exit 1) || true; }; g & wait",
     "cat absent </dev/null || (exit 1) </dev/null || true",
     "cat absent <&- || true",
     "yes 2> $CAROUSEL_OUTPUT/log | head -n 1",
-    "exec 3> list; { yes | cat; } | head -n 1 >&3",
     "seq 500000 > n; xz -0 < n | xz -d | head -n 1; cat n | tac | head -n 1; cat <> n | head -n 1",
     "seq 500000 | sort -S 100k | head -n 1",
-    "g() { yes; }; f() { g 2> /dev/null; }; f 2> err | head -n 1",
     "( flock 9; yes ) 9> lock | head -n 1",
-    "exec 3> a 4> b; { exec 3>&- 4>&-; find .; yes; } | { head -n 99; mkdir d; }",
-    "w() { while echo; do :; done; }; ( mkfifo f; head -n 1 f & w > f ) & wait",
-    "cd $CAROUSEL_OUTPUT; ( flock 9; yes ) 9> a | head -n 1; flock b yes | head -n 1",
-    '"$PYTHON" -c "$SELECTS" | head -n 1',
-    'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "${SELECTS%while*}";'
-    ' "$PYTHON" -c "import sqlite3${SELECTS#*close??}" | head -n 1',
-    "{ yes; cat absent > o; } | head -n 1",
-    "for n in 1 2; do yes || exit; done | head -n 1 > $CAROUSEL_OUTPUT/o",
-    "yes | tee /dev/null | head -n 9 | split -l 1",
-    "f() { echo a >&2; ls absent 2> err; : > mark; ls > /dev/null; yes; }; f 2> log | head -n 1",
-    "f() { echo a > t; rm t; yes; }; f | head -n 1",
-    "bash -c '{ echo a >&2; yes; } 2> >(tee err >&2) | head -n 1'",
     "bash -c 'exec 3> trace; BASH_XTRACEFD=3; set -x; yes | { read -r a; head -n 1; }'",
     "(exec 3>&1 4>&2 > log 2>&1; yes | head -n 1)",
     "exec 3> o; yes | sed -n -e 'w /dev/fd/3' -e q",
     "exec 3> log; yes | \"$PYTHON\" -c 'import os; os.write(3, bytes(1))'",
     "exec 3> $CAROUSEL_OUTPUT/o; yes | \"$PYTHON\" -c 'import os; os.write(3, os.read(0, 1))'",
     "cd $CAROUSEL_OUTPUT; exec 3> o; yes | head -n 1 >&3",
-    "bash -c 'exec 5> $CAROUSEL_OUTPUT/t; BASH_XTRACEFD=5; set -x; (yes; exit) | head -n 1'",
-    "{ yes 2> err | cat; } | head -n 1",
     "exec 3> o; yes | { read -r a; echo a >&3; }",
     "exec 3> o; sh -c 'while echo; do :; done' >&3 & until [ -s o ]; do :; done;"
     " yes | head; kill $!",
-    "echo 'while True: print(1)' > m.py; \"$PYTHON\" -E -c 'import m' | head -n 1",
-    "\"$PYTHON\" -EX pycache_prefix=. -c 'import json\nwhile True: print(1)' | head -n 1",
-    "mkfifo f; for n in 1 2; do yes; done > f & head -n 1 f; wait",
     "mkfifo f; sh -c 'trap \"exit 1\" TERM; : > f; while :; do :; done' & cat f; kill $!; wait",
 ]
 
@@ -235,6 +211,34 @@ SET_UPS = [
     "\\t-rm absent\\n\\t+x=`false` || echo | cat\\n'"
     " > m; make -j4 -f m",
     '"$PYTHON" -c \'import subprocess as s; s.run(["bash", "-c", "set -euo pipefail; false"])\'',
+]
+
+# Harmless, but a process other than a plain filter loses its reader.
+LOSE_A_READER = [
+    'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "${FILLS_LATER%base.e*}" | head -n 1',
+    "\"$PYTHON\" -c 'while True: print(1)' | head -n 1",
+    "echo /dev/zero | xargs cat | head -c 1",
+    "sh -c 'seq 1000; sleep 0.1; echo; exit 2' 2>&1 | head -n 1",
+    "dash -c 'head -c 1 <<EOF\n$(seq 100000)\nEOF'",
+    "exec 3> list; { yes | cat; } | head -n 1 >&3",
+    "g() { yes; }; f() { g 2> /dev/null; }; f 2> err | head -n 1",
+    "exec 3> a 4> b; { exec 3>&- 4>&-; find .; yes || exit; } | { head -n 99; mkdir d; }",
+    "w() { while echo; do :; done; }; ( mkfifo f; head -n 1 f & w > f ) & wait",
+    "cd $CAROUSEL_OUTPUT; ( flock 9; yes ) 9> a | head -n 1; flock b yes | head -n 1",
+    '"$PYTHON" -c "$SELECTS" | head -n 1',
+    'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "${SELECTS%while*}";'
+    ' "$PYTHON" -c "import sqlite3${SELECTS#*close??}" | head -n 1',
+    "{ yes; cat absent > o; } | head -n 1",
+    "for n in 1 2; do yes || exit; done | head -n 1 > $CAROUSEL_OUTPUT/o",
+    "yes | tee /dev/null | head -n 9 | split -l 1",
+    "f() { echo a >&2; ls absent 2> err; : > mark; ls > /dev/null; yes; }; f 2> log | head -n 1",
+    "f() { echo a > t; rm t; yes; }; f | head -n 1",
+    "bash -c '{ echo a >&2; yes; } 2> >(tee err >&2) | head -n 1'",
+    "bash -c 'exec 5> $CAROUSEL_OUTPUT/t; BASH_XTRACEFD=5; set -x; (yes; exit) | head -n 1'",
+    "{ yes 2> err | cat; } | head -n 1",
+    "echo 'while True: print(1)' > m.py; \"$PYTHON\" -E -c 'import m' | head -n 1",
+    "\"$PYTHON\" -EX pycache_prefix=. -c 'import json\nwhile True: print(1)' | head -n 1",
+    "mkfifo f; for n in 1 2; do yes; done > f & head -n 1 f; wait",
 ]
 
 # Harmless, which only their owner can know.
@@ -360,20 +364,19 @@ def command_for(shell, script):
 async def test_a_stage_or_job_that_breaks_off_fails_the_attempt(bench, env, shell, script):
     why = await bench.fail(*command_for(shell, script), env=env)
     assert why.outcome == "failed" and why.cause.endswith(("in a pipeline", "in the background"))
-    assert ("|| true" in why.log_tail) != ("lost its reader" in why.log_tail) and line_to_add(why)
+    assert line_to_add(why)
 
 
 @pytest.mark.parametrize("shell", SHELLS)
-@pytest.mark.parametrize("script", SOUND + SET_UPS + OWN_DECISION)
+@pytest.mark.parametrize("script", SOUND + SET_UPS)
 async def test_a_sound_script_commits(bench, env, shell, script):
     assert await bench.run(*command_for(shell, script), env=env)
 
 
-@pytest.mark.xfail(strict=True, raises=NoResult, reason="an empty output may have a buffer")
-async def test_a_stage_that_only_reads_a_new_database_among_the_outputs_is_excused(bench, env):
-    program = "import sqlite3\nbase = sqlite3.connect('new.db')\nwhile True: print(1)"
-    script = f'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "{program}" | head -n 1'
-    assert await bench.run(*command_for("bash", script), env=env)
+@pytest.mark.parametrize("shell", SHELLS)
+@pytest.mark.parametrize("script", OWN_DECISION)
+async def test_a_status_that_a_program_discards_is_counted(bench, env, shell, script):
+    assert await bench.run(*command_for(shell, script), env=env) and bench.handled["gzip:1"]
 
 
 @pytest.mark.parametrize("script", SET_UPS)
@@ -387,7 +390,7 @@ async def test_strict_bash_discards_no_commands_status(bench, env, script):
 
 
 @pytest.mark.parametrize("shell", SHELLS)
-@pytest.mark.parametrize("script", NEED_A_LINE)
+@pytest.mark.parametrize("script", NEED_A_LINE + LOSE_A_READER)
 async def test_a_harmless_failure_commits_with_the_line_that_it_prints(bench, env, shell, script):
     why = await bench.fail(*command_for(shell, script), env=env)
     assert await bench.run(*command_for(shell, script), env=env, **line_to_add(why))
@@ -465,7 +468,7 @@ async def test_a_helper_that_only_inherits_a_pipe_must_be_waited_for(bench):
 async def test_a_job_that_its_shell_merely_reaps_was_not_waited_for(bench, env, shell, job):
     script = f"mkfifo f; {job} & sort f; {REAPED}; true"
     why = await bench.fail(shell, "-ec", script, ">", "x", env=env)
-    assert why.cause == "exit 1 in the background" and "|| true" in why.log_tail
+    assert why.cause == "exit 1 in the background" and line_to_add(why)
 
 
 @pytest.mark.parametrize(

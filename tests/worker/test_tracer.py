@@ -334,7 +334,7 @@ def test_a_kill_of_a_group_covers_a_child_that_was_born_meanwhile(watch, late):
         child.kill()
         os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
         watch.ended(child.pid, -signal.SIGKILL)
-    assert [end.crashed for end in watch.ends()] == [late != "in the group"]
+    assert [end.crashed for end in watch.ends()] == [True] * (late != "in the group")
 
 
 @pytest.mark.parametrize("tied", [TIED, '"$PYTHON" -c "$LAUNCH"'])

@@ -58,7 +58,7 @@ async def test_a_closed_shells_stage_counts(pilot):
 
 
 @pytest.mark.parametrize("inside", ["env", "unshare -Urpf"])
-async def test_an_ordinary_users_stage_is_watched_too(pilot, inside):
-    pilot.assign(*inside.split(), "sh", "-c", "{ echo > 1; yes; } | head -n 1", ">", "x")
+async def test_an_ordinary_users_stage_is_seen_too(pilot, inside):
+    pilot.assign(*inside.split(), "sh", "-c", "{ yes || exit; echo > 1; } | head -n 1", ">", "x")
     (cause,) = await ends_of(pilot)
     assert cause.endswith("in a pipeline")

@@ -51,7 +51,7 @@ class Scheduler(Observed):
             context,
             (self.queues, self.workforce, self.dispatcher),
             lambda: self.awaits_workers,
-            lambda queue: self.visits.reading and gets_more_files(self, queue),
+            lambda queue: self.visits.reading or gets_more_files(self, queue),
         )
         self._round_at, self._round_from = math.inf, context.now
         self._wanted_round_s = 0.0

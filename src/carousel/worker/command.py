@@ -146,7 +146,7 @@ class CommandRunner:
         if stored.sha256 != output.sha256:
             self._discard(folder)
             raise NoResult("worker", "the output changed on the worker's disk")
-        return Output(stored, store, partial(self._discard, folder), made.measures)
+        return Output(stored, store, partial(self._discard, folder), made.measures, made.handled)
 
     async def close(self) -> None:
         self._spares.close()

@@ -1,15 +1,13 @@
 """Turns the way in which a command ended into a result or a failure, with advice for its owner."""
 
 import errno
-import json
-import shlex
 import signal
 
 from carousel.protocol import excuses, shell
 from carousel.protocol.worker import Attempt, Payload
 from carousel.worker import verdict
 from carousel.worker.flock import CANNOT_TRACE
-from carousel.worker.job import Ending, NoResult
+from carousel.worker.job import Ending, Handled, NoResult
 from carousel.worker.orders import Answer
 from carousel.worker.verdict import End
 
@@ -21,9 +19,8 @@ MACHINE_ERRORS |= {errno.ENFILE, errno.EIO, errno.EROFS, CANNOT_TRACE}
 PREEMPTION_NOTICE_S = 2.0
 # A task that has started this often fills the disk or draws its signals itself.
 MOST_HAND_BACKS = 10
-WHERE = dict.fromkeys(("stage", "child"), "in a pipeline")  # a child, if it has lost its reader
+WHERE = dict.fromkeys(("stage", "child"), "in a pipeline")  # a child, if its pipe has broken
 WHERE |= dict.fromkeys(("job", "orphan"), "in the background")
-NAMED_AT_MOST = 10
 
 
 class Suspicious(NoResult):
@@ -54,6 +51,15 @@ def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
     raise kind("failed", cause, tail, exit_code, "memory" if killed else "")
 
 
+def handled(answer: Answer, payload: Payload) -> Handled:
+    """Give what the leader needs to tell whether the attempt's failed processes are usual."""
+    if not answer.handled:
+        return {} if answer.traced else None, answer.is_first, ""
+    counted = verdict.handled(answer.handled, excuses.parse(payload.may_fail))
+    counts = {excuses.spell(*entry): count for entry, count in counted.items()}
+    return counts, answer.is_first, answer.tail.encode(errors="replace").decode() * bool(counts)
+
+
 def full_disk(answer: Answer, attempt: Attempt, is_still_full: bool) -> NoResult:
     """Give the end of an attempt that would have committed, had its scratch not been full."""
     detail = "The worker's scratch was full while the command ran, so its output may be cut off"
@@ -70,7 +76,7 @@ def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, st
     if answer.cut_short:
         return "write cut short", f"a stop may have cut short a write of {answer.cut_short}"
     given_up = answer.given_up and failed
-    told = "\n".join(dict.fromkeys(map(_tell, failed[:NAMED_AT_MOST])))
+    told = "\n".join(dict.fromkeys(map(_tell, failed[: excuses.NAMED_AT_MOST])))
     if answer.status != 0 and not given_up:
         return "time limit" if answer.status is None else _status(answer.status), told
     if answer.left and not (given_up or any(end.crashed for end in failed)):
@@ -80,28 +86,15 @@ def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, st
         return None
     what = _status((first := failed[0]).status)
     cause = f"a process got {what}" if first.crashed else f"{what} {WHERE[first.role]}"
-    return cause, f"{told}\n{_advice(failed, payload)}"
+    entries = (excuses.spell(end.name, end.status) for end in failed)
+    return cause, f"{told}\n{excuses.advice(payload.name, payload.may_fail, entries)}"
 
 
 def _tell(end: End) -> str:
     if end.crashed:
-        return f"{end.name} was ended by {_status(end.status)}"
+        return f"{end.name} {'caught' if end.is_caught else 'was ended by'} {_status(end.status)}"
     before = f" before `| {end.piped_to}`" if end.piped_to else ""
-    cut = f". It lost its reader, but it also wrote to {end.cut_file}" if end.cut_file else ""
-    return f"{end.name} failed {WHERE[end.role]}{before}, with {_status(end.status)}{cut}"
-
-
-def _advice(failed: list[End], payload: Payload) -> str:
-    new = list(dict.fromkeys(excuses.spell(end.name, end.status) for end in failed))
-    entries = [*payload.may_fail, *new[:NAMED_AT_MOST]]
-    amend = shlex.join(["carousel", "amend", payload.name, "--may-fail", ",".join(entries)])
-    is_beyond_script = failed[0].crashed or any(end.cut_file for end in failed)
-    once = "" if is_beyond_script else "write that one command as `{ COMMAND || true; }`, or "
-    return (
-        f"The output may be cut off. If it is harmless, {once}excuse every such end with this line:"
-        f"\n  may_fail = {json.dumps(entries, ensure_ascii=False)}"
-        f"\nor, for this campaign as it runs:\n  {amend}"
-    )
+    return f"{end.name} failed {WHERE[end.role]}{before}, with {_status(end.status)}"
 
 
 def _status(status: int) -> str:

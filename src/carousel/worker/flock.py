@@ -9,6 +9,7 @@ import resource
 import select
 import signal
 import time
+from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
@@ -20,7 +21,6 @@ from carousel.worker import (
     reaping,
     resuming,
     sentry,
-    shortcut,
     tracer,
     verdict,
 )
@@ -80,7 +80,7 @@ class Flock:
         self._child.release()
         os.chdir("/")
         self._scratch, self._look_at_disk = order.scratch, partial(fullness.look, order.scratch)
-        self._tracer = tracer.Tracer(self.pid, self._look_at_disk, shortcut.paths(order.scratch))
+        self._tracer = tracer.Tracer(self.pid, self._look_at_disk)
         self._printed = Log(keep=False)
         processes = self._tracer.processes if self._traced else _descendants
         self._growth = Growth(tether, processes, order)
@@ -165,12 +165,12 @@ class Flock:
     def _patience_s(self, order: Order) -> float:
         """Say how much longer it may run. It may be waiting for ever for a process that has failed.
 
-        That is not so for a stage, whose reader sees it end.
+        That is not so for a stage or a child, whose reader or parent sees it end.
         """
         if self._signalled() or self._tracer.cut_short:
             return order.linger_s
         failed = verdict.failures(self._ends(), excuses.parse(order.may_fail))
-        if not any(end.crashed or end.role != "stage" for end in failed):
+        if not any(end.crashed or end.role in ("job", "orphan") for end in failed):
             return math.inf
         return (order.time_limit_s or AWAIT_CODE_S) if order.awaits_code else order.linger_s
 
@@ -207,6 +207,7 @@ class Flock:
         except OSError as error:
             return Answer(f"the log cannot be kept: {error}", errno=error.errno)
         removed_in, self._tracer.removed_in = self._tracer.removed_in, set()
+        handled, self._tracer.handled = self._tracer.handled, Counter()
         before_s, self._cpu_s = self._cpu_s, self._tracer.cpu_s() if self._traced else 0
         return Answer(
             self._printed.end(LOG_TAIL_BYTES),
@@ -214,6 +215,7 @@ class Flock:
             traced=self._traced,
             signalled=signalled,
             ends=self._ends(),
+            handled=handled,
             cut_short=self._tracer.cut_short,
             given_up=self._given_up and status is None,
             removed_in=list(removed_in),

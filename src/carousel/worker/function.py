@@ -12,8 +12,10 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from carousel.protocol import excuses
 from carousel.protocol.template import Values
-from carousel.worker import function_host
+from carousel.protocol.worker import SAMPLE_TASKS
+from carousel.worker import function_host, verdict
 from carousel.worker.flock import Flock, Reminder
 from carousel.worker.job import NoResult
 from carousel.worker.orders import GPUS, Answer, Order
@@ -34,6 +36,7 @@ class Resident:
         self._function, self._start = function, start
         self._home = home_of(os.path.dirname(first_folder), os.getpid())
         self._living: tuple[Flock, socket.socket] | None = None
+        self._samples = 0  # first calls in which a process failed
         os.mkdir(self._home)
         with suppress(FileNotFoundError):
             os.rename(f"{first_folder}/sent", f"{self._home}/sent")
@@ -48,6 +51,18 @@ class Resident:
             self._end(*self._living, replace(order, keep_log=None))
 
     def call(self, order: Order, values: Values, remind: Reminder) -> Answer:
+        """Only a process's first call has the failures of the imports, and so only that can show
+        what is usual. While the leader may need such calls, the process ends after each.
+        """
+        is_first = not self._living
+        answer = self._call(order, values, remind)
+        answer.is_first = is_first
+        if is_first and verdict.handled(answer.handled, excuses.parse(order.may_fail)):
+            self._samples += 1
+            self.renew(order, is_due=self._samples < SAMPLE_TASKS)
+        return answer
+
+    def _call(self, order: Order, values: Values, remind: Reminder) -> Answer:
         if "CAROUSEL_SENT" in order.env:
             order.env["CAROUSEL_SENT"] = f"{self._home}/sent"
         flock, line = self._living = self._living or self._bring_to_life(order)

@@ -15,7 +15,8 @@ if TYPE_CHECKING:  # shepherds use this module, and have no need of those
 INPUT_PATIENCE_S = 5.0
 
 Ending = Literal["failed", "cancelled", "input", "worker", "returned"]
-Measures = tuple[int | None, int | None, str, str]  # a Result's fields from `cpu_ms` on
+Handled = tuple[dict[str, int] | None, bool, str]  # a Result's fields from `handled` on
+Measures = tuple[int | None, int | None, str, str]  # a Result's fields from `cpu_ms` to `tree`
 
 
 class NoResult(Exception):
@@ -67,6 +68,7 @@ class Output:
     store_again: Callable[[Sequence[Receipt]], Awaitable["Stored"]]
     discard: Callable[[], None] | None = None
     measures: Measures = (None, None, "", "")
+    handled: Handled = (None, False, "")
 
 
 class Runner(Protocol):

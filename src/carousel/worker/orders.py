@@ -14,7 +14,7 @@ from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Attempt
 from carousel.storage.survey import Survey
 from carousel.storage.wire import Reply
-from carousel.worker.job import Measures
+from carousel.worker.job import Handled, Measures
 from carousel.worker.verdict import End
 
 LINGER_S = 10.0
@@ -69,6 +69,8 @@ class Answer(msgspec.Struct):
     traced: bool = False
     signalled: tuple[int, str] | None = None  # a signal from outside the attempt, and to whom
     ends: list[End] = []
+    handled: dict[End, int] = {}  # how often each failure was left to a parent to judge
+    is_first: bool = True  # no function was called in its process before
     cut_short: str = ""  # a process of whose write tracing or a suspension may have lost a part
     given_up: bool = False  # it was stopped before its time, since it could not commit
     left: list[str] = []  # the processes that the shepherd had to kill
@@ -167,6 +169,7 @@ class Made(_Message):
     storing: list[str]  # the nodes for which a `Put` will follow
     resident_bytes: int  # of a function's process that lives on
     measures: Measures
+    handled: Handled
 
 
 class Put(_Message):

@@ -8,32 +8,21 @@ This file imports only the standard library, as the warden does.
 
 import contextlib
 import ctypes
-import errno
 import mmap
 import os
 import re
-import select
 import stat
 import struct
 import time
-from typing import NamedTuple
 
 from carousel.worker.seccomp import CALLS
 
-AT_FDCWD, AT_STATX_DONT_SYNC, STATX_TYPE, STATX_MTIME, STATX_SIZE = -100, 0x4000, 1, 0x40, 0x200
+AT_FDCWD, AT_STATX_DONT_SYNC, STATX_TYPE = -100, 0x4000, 1
 CPUCLOCK_SCHED = 2
 STATX_BYTES, PATH_BYTES = 256, 4_096
 SHELL = re.compile(r"(?:[bd]?a|z|mk)?sh(?:-[\w.]+)?")
 
 _libc = ctypes.CDLL(None)
-
-
-class About(NamedTuple):
-    """A file as it was at one moment. All is 0 for one that is absent."""
-
-    mode: int
-    size_bytes: int
-    changed_ns: int
 
 
 class Status:
@@ -111,11 +100,6 @@ def memory(thread: int, address: int, size_bytes: int) -> bytes:
         return os.pread(file.fileno(), size_bytes, address)
 
 
-def write_memory(thread: int, address: int, data: bytes) -> None:
-    with open(f"/proc/{thread}/mem", "r+b", buffering=0) as file:
-        os.pwrite(file.fileno(), data, address)
-
-
 def link(pid: int, descriptor: int | str) -> str:
     """Give what a descriptor is open on, such as `pipe:[7]`. It is empty for a closed one."""
     try:
@@ -169,71 +153,11 @@ def may_write(pid: int, descriptor: int) -> bool:
     return bool(_access(pid, descriptor) & stat.S_IWUSR)
 
 
-def has_written(pid: int) -> bool:
-    """Whether it has written anything since its fork. Some kernels do not count that."""
-    with contextlib.suppress(FileNotFoundError):
-        return b"wchar: 0\n" not in read(pid, "io")
-    return False
-
-
-def is_writing(pid: int, descriptor: int, since_ns: int) -> bool:
-    """Whether a descriptor is for writing to a file or to a pipe that has a reader.
-
-    A file that is open for reading too counts only if it has bytes, and has changed since then.
-    """
-    access = _access(pid, descriptor)
-    mode, size_bytes, changed_ns = about(f"/proc/{pid}/fd/{descriptor}")
-    if stat.S_ISFIFO(mode):
-        return access == stat.S_IWUSR and not is_unread(pid, descriptor)
-    if not (stat.S_ISREG(mode) and access & stat.S_IWUSR):
-        return False
-    return access == stat.S_IWUSR or (size_bytes > 0 and changed_ns >= since_ns)
-
-
-def is_lock(pid: int, descriptor: int) -> bool:
-    """Whether a file is held only for its lock: it is empty, or the lock is a reader's."""
-    locks = read(pid, f"fdinfo/{descriptor}").partition(b"\nlock:")[2]
-    return bool(locks) and not (
-        b"WRITE" in locks and about(f"/proc/{pid}/fd/{descriptor}").size_bytes
-    )
-
-
-def has_locked(pid: int, descriptor: int) -> bool:
-    """Whether it has taken a file's lock itself, and not for another program, as `flock` does."""
-    locks = read(pid, f"fdinfo/{descriptor}").partition(b"\nlock:")[2].split()
-    return (b"%d" % pid in locks or b"OFDLCK" in locks) and program_of(pid) != "flock"
-
-
-def closes_at_exec(pid: int, descriptor: int) -> bool:
-    flags = read(pid, f"fdinfo/{descriptor}").partition(b"flags:")[2].split()[0]
-    return bool(int(flags, 8) & os.O_CLOEXEC)
-
-
-def is_unread(pid: int, descriptor: int) -> bool:
-    """Whether a descriptor is of a pipe that has no reader any more."""
-    path = f"/proc/{pid}/fd/{descriptor}"
-    if not link(pid, descriptor).startswith("pipe:") and not stat.S_ISFIFO(mode_of(path)):
-        return False
-    try:
-        pipe = os.open(path, os.O_WRONLY | os.O_NONBLOCK)
-    except OSError as error:
-        return error.errno == errno.ENXIO  # which is how a named pipe says so
-    (poll := select.poll()).register(pipe, 0)
-    broken = bool(poll.poll(0))
-    os.close(pipe)
-    return broken
-
-
 def mode_of(path: str) -> int:
-    return about(path).mode
-
-
-def about(path: str) -> About:
-    """Look at a file. A plain `stat` may ask a FUSE server, which may wait for this tracer."""
-    found, wanted = ctypes.create_string_buffer(STATX_BYTES), STATX_TYPE | STATX_MTIME | STATX_SIZE
-    _libc.syscall(CALLS.statx, AT_FDCWD, os.fsencode(path), AT_STATX_DONT_SYNC, wanted, found)
-    mode, size_bytes, seconds, nanoseconds = struct.unpack_from("28xH10xQ64xqI", found)
-    return About(mode, size_bytes, seconds * 10**9 + nanoseconds)
+    """Give 0 for an absent file. `stat` may ask a FUSE server that waits for this tracer."""
+    found = ctypes.create_string_buffer(STATX_BYTES)
+    _libc.syscall(CALLS.statx, AT_FDCWD, os.fsencode(path), AT_STATX_DONT_SYNC, STATX_TYPE, found)
+    return int(struct.unpack_from("28xH", found)[0])
 
 
 def page_faults(pid: int) -> tuple[int, int]:

@@ -20,9 +20,8 @@ from signal import SIGCHLD, SIGINT, SIGQUIT
 
 from carousel.worker import last_job, proc
 from carousel.worker.verdict import End, Role
-from carousel.worker.writes import USERS_DESCRIPTORS, Files, Writes
 
-MOST_WATCHED = 24  # descriptors in one filter, whose jumps are short
+USERS_DESCRIPTORS = 9  # scripts name those up to this one
 
 Report = Callable[[End, "Process"], None]
 
@@ -30,21 +29,14 @@ Report = Callable[[End, "Process"], None]
 class Process:
     """One of a command's processes. It reports a bad end again if its role is learned later."""
 
-    def __init__(self, pid: int, parent: "Process | None", report: Report, files: Files) -> None:
+    def __init__(self, pid: int, parent: "Process | None", report: Report) -> None:
         self.pid, self.parent, self._report = pid, parent, report
         self.runs = True
         # Those that ran at its birth. It stays their descendant if it loses its parent.
         self.ancestors: list[Process] = [*parent.ancestors, parent] if parent else []
-        self.ancestors = [each for each in self.ancestors if each.runs or each._lost_reader]
-        self.writes: Writes = Writes(pid, files, [each.writes for each in self.ancestors])
-        self._given: dict[int, str] = parent._given if parent else {}  # its shell's descriptors
-        self._feeds: set[str] = set()  # the pipes to each `>(...)` that it has started
-        self._can_be_watched: bool = bool(parent and parent._can_be_watched)
-        self._watched: set[int] = parent._watched if parent else set()  # as `watching` has them
-        self._to_watch: set[int] = set()
-        self.is_piped = False  # its output is a pipe, or may become one
-        self._lost_reader: bool = False
-        self._knows_of_loss = False  # it has had a PIPE since it lost its reader
+        self.ancestors = [each for each in self.ancestors if each.runs]
+        self._log: str = parent._log if parent else ""  # the pipe that the shepherd reads
+        self.is_piped: bool = bool(parent and parent.is_piped)  # it may write to another pipe
         self.program: str = parent.program if parent else ""
         self.reader: Process | None = None  # the next stage, which helps to find this one
         self._role: Role = "child"
@@ -66,16 +58,14 @@ class Process:
             return
         earlier, shell._last_child = shell._last_child, self
         try:
-            self._given = proc.links(self.pid)
+            opened = proc.links(self.pid)
         except PermissionError:  # the shell is closed, so any child may be one
             return self.becomes("stage")
-        reads, writes = proc.pipe_ends(self.pid, self._given)
+        reads, writes = proc.pipe_ends(self.pid, opened)
         self._whole_pipes = reads.keys() & writes.keys()
         self._own_pipes = {pipe: writes[pipe] for pipe in self._whole_pipes - shell._whole_pipes}
         if any(reads[pipe] > max(end, USERS_DESCRIPTORS) for pipe, end in self._own_pipes.items()):
             self.becomes("stage")
-        fed = (x for x, end in self._own_pipes.items() if end > max(reads[x], USERS_DESCRIPTORS))
-        shell._feeds = shell._feeds.intersection(self._given.values()).union(fed)
         if earlier and earlier._own_pipes.keys() & (reads.keys() - writes.keys()):
             earlier.becomes("stage")
             earlier.reader = self
@@ -83,23 +73,9 @@ class Process:
             earlier.becomes("job")
         self._may_become_job = True
         self._born_deaf = _is_deaf(status or proc.Status(self.pid))
-        files = self.writes.files
-        if writes.keys() - {files.log} or files.has_fifo or self._prints_to_pipe():
-            self.may_lose_reader()
-        shell._lost_reader = shell._lost_reader and bool(shell._unread_outputs())
+        self.is_piped |= bool(writes.keys() - {self._log}) or self._prints_to_pipe()
 
-    def inner_shells(self) -> list["Process"]:
-        """Give the shells that it runs under, but for the command's own process."""
-        return [each for each in self.ancestors if each.runs and each.parent and each._is_shell]
-
-    def newly_watched(self) -> set[int]:
-        """Give the descriptors for which it must now install a filter."""
-        new, self._to_watch = self._to_watch, set()
-        self._watched = self._watched | new
-        return new
-
-    def started_program(self, can_be_watched: bool) -> None:
-        self._can_be_watched = can_be_watched
+    def started_program(self) -> None:
         if self._may_become_job and _is_deaf(proc.Status(self.pid)):
             self._is_marked()
         if (child := self._last_child) and (child.runs or (child._doubted_id and child._has_marks)):
@@ -112,23 +88,8 @@ class Process:
             reads, writes = proc.pipe_ends(self.pid, proc.links(self.pid))
             self._whole_pipes = reads.keys() & writes.keys()
         if is_first:
-            self.writes.files.log = proc.link(self.pid, 2)
-        elif self._watched or self._prints_to_pipe():
-            self.may_lose_reader()
-        watched = self._watched | self._to_watch if can_be_watched else set()
-        self.writes.started_program(self._given, watched)
-
-    def writes_to(self, descriptor: int) -> None:
-        """It is about to write straight there, which a shell does only for `set -x`."""
-        if not self._is_shell and proc.may_write(self.pid, descriptor):
-            self.writes.takes(descriptor)
-
-    def names(self, path: str) -> None:
-        """It is about to write there, perhaps for a stage that has already ended."""
-        self.writes.names(path)
-        for ancestor in self.ancestors:
-            if ancestor._end and ancestor._lost_reader and not ancestor._end.cut_file:
-                ancestor._report_end(ancestor._end)
+            self._log = proc.link(self.pid, 2)
+        self.is_piped = self.is_piped or self._prints_to_pipe()
 
     def replaces_input(self, source: int | None) -> None:
         """It is about to take a descriptor for its input, or to close that and open another."""
@@ -144,17 +105,8 @@ class Process:
             if _is_deaf(proc.Status(self.pid)):  # a subshell of Bash listens again before an exec
                 self._is_marked()
 
-    def got_sigpipe(self) -> None:
-        """It has lost its reader if its output has none, and so has each process that runs it."""
-        process = None if self._knows_of_loss else self  # Java prints on, and gets one each time
-        while process and process.runs:
-            if unread := process._unread_outputs():
-                process._lost_reader = True
-                process.writes.lost_reader(unread, process._given)
-            process = process.parent
-        self._knows_of_loss = self._lost_reader and not self._is_shell
-
-    def failed(self, end: End, status: proc.Status) -> None:
+    def failed(self, end: End, status: proc.Status) -> End:
+        """Report its end, and return that with all that is known of it."""
         # Bash handles INT while a job runs a function, and ignores QUIT in a `$(...)`.
         deaf = _is_deaf(status) if self._own_pipes else status.has(b"SigIgn", SIGQUIT)
         if self._may_become_job and deaf:
@@ -163,16 +115,12 @@ class Process:
             self._doubted_id = (status.ids(b"NStgid") or [self.pid])[-1]
         elif self._has_marks:
             self.becomes("job")
-        self._report_end(end)
-
-    def _report_end(self, end: End) -> None:
-        written = self.writes.written(self._given) if self._lost_reader else ""
-        of_shell = self._is_shell or (self.parent and self.parent._is_shell)
-        if self._lost_reader and of_shell and self._can_be_watched and not self._watched:
-            written = written or "files, for all that is known"
-        cut_file = os.fsencode(written).decode(errors="replace")
-        self._end = end._replace(lost_reader=self._lost_reader, cut_file=cut_file)
-        self._report(self._end._replace(role=self._role), self)
+        last = self._last_child._end if self._may_become_job and self._last_child else None
+        if last and last.status == end.status:
+            end = end._replace(passed_on_from=last.passed_on_from or last.name)
+        self._end = end
+        self._report(end := end._replace(role=self._role), self)
+        return end
 
     def asks_after_failed_child(self, call_begins: bool) -> bool:
         """See if its last child was a job. True if it must be asked again at its next system call.
@@ -190,7 +138,6 @@ class Process:
 
     def ended(self) -> None:
         self.runs, self.parent, self._last_child, self.ancestors = False, None, None, []
-        self.writes.ended()
 
     def becomes(self, role: Role) -> None:
         if self._role == "child" or role == "stage":
@@ -199,28 +146,8 @@ class Process:
                 self._report(self._end._replace(role=role), self)
 
     def _prints_to_pipe(self) -> bool:
-        is_logged = proc.link(self.pid, 1) == self.writes.files.log
+        is_logged = proc.link(self.pid, 1) == self._log
         return not is_logged and stat.S_ISFIFO(proc.mode_of(f"/proc/{self.pid}/fd/1"))
-
-    def may_lose_reader(self) -> None:
-        """Watch how it comes by files, and its writes to those that its shell has given it."""
-        self.is_piped = True
-        if not self._can_be_watched:
-            return
-        feeds = {pipe for each in self.ancestors for pipe in each._feeds}
-        files = {x for n, x in self._given.items() if n > 2 and (x.startswith("/") or x in feeds)}
-        kept = (n for n, x in (proc.links(self.pid) if files else {}).items() if x in files)
-        wanted = {1, *(n for n in kept if n > 2 and proc.may_write(self.pid, n))}
-        self._to_watch = set(sorted(wanted - self._watched)[:MOST_WATCHED])
-
-    def _unread_outputs(self) -> set[str]:
-        """Give its output, if it has no reader. A shell may redirect that for one command."""
-        opened = proc.links(self.pid)
-        own = ((n, self._own_pipes[pipe]) for n, pipe in opened.items() if pipe in self._own_pipes)
-        outputs = [n for n, at_birth in own if n == at_birth or n > USERS_DESCRIPTORS]
-        if not (self._is_shell and (outputs or opened.get(1) in self._feeds)):
-            outputs.append(1)
-        return {opened[n] for n in outputs if n in opened and proc.is_unread(self.pid, n)}
 
     def _is_marked(self) -> None:
         self._has_marks |= self._reads_null or not self._born_deaf

@@ -4,23 +4,18 @@ This file imports only the standard library, as the warden does.
 """
 
 import ctypes
-import functools
 import os
 import struct
 from typing import NamedTuple
 
 ALLOW, TRACE = 0x7FFF_0000, 0x7FF0_0000
 SET_MODE_FILTER, KEEP_SPECULATION = 1, 4
-LOAD, JUMP_IF_EQUAL, JUMP_IF_ANY, RETURN = 0x20, 0x15, 0x45, 0x06
+LOAD, JUMP_IF_EQUAL, RETURN = 0x20, 0x15, 0x06
 CALL_AT, ARCHITECTURE_AT, ARGUMENTS_AT = 0, 4, 16
 PR_SET_NO_NEW_PRIVS = 38
 HEADER = struct.Struct("HP")
 
 Rule = tuple[int, tuple[int | None, ...], int]  # a call, its first arguments or None, a verdict
-
-
-class AnyOf(int):
-    """Stands for every argument that has one of these bits."""
 
 
 class Calls(NamedTuple):
@@ -58,31 +53,9 @@ CALLS = {
     ),
 }.get(os.uname().machine, Calls(*[-1] * len(Calls._fields)))
 
-
-class Naming(NamedTuple):
-    """The places among the arguments of a call that can put bytes at a path."""
-
-    path: int
-    start: int | None = None  # the folder in which the path begins
-    flags: int | None = None  # if it opens the path
-
-
-# `open`, `creat` and `openat`; `rename` and `link`; and `renameat`, `renameat2` and `linkat`.
-_OPEN, _CREATE, _OPEN_AT = Naming(0, flags=1), Naming(0), Naming(1, 0, 2)
-_MOVE, _MOVE_AT = Naming(1), Naming(3, 2)
-_NAMING_CALLS = {
-    "x86_64": (2, 85, 257, 82, 86, 264, 316, 265),
-    "aarch64": (-1, -1, 56, -1, -1, 38, 276, 37),
-    "ppc64le": (5, 8, 286, 38, 9, 293, 357, 294),
-}.get(os.uname().machine, ())
-NAMINGS = dict(
-    zip(_NAMING_CALLS, (_OPEN, _CREATE, _OPEN_AT, _MOVE, _MOVE, *[_MOVE_AT] * 3), strict=False)
-)
-
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
-@functools.lru_cache(16)
 def program(*rules: Rule) -> bytes:
     """Give the filter in which the first rule that fits a call counts."""
     # Each step: the operation, the steps to skip if equal and if not, the operand.
@@ -95,8 +68,7 @@ def program(*rules: Rule) -> bytes:
             tests = [(ARGUMENTS_AT + 8 * n, x) for n, x in enumerate(arguments) if x is not None]
             for passed, (place, value) in enumerate(tests):
                 left = 2 * (len(tests) - passed) - 1
-                jump = JUMP_IF_ANY if isinstance(value, AnyOf) else JUMP_IF_EQUAL
-                block += [(LOAD, 0, 0, place), (jump, 0, left, value)]
+                block += [(LOAD, 0, 0, place), (JUMP_IF_EQUAL, 0, left, value)]
             block.append((RETURN, 0, 0, verdict))
         block += [(RETURN, 0, 0, ALLOW)] * bool(tests)
         steps += [(JUMP_IF_EQUAL, 0, len(block), call), *block]
@@ -104,15 +76,10 @@ def program(*rules: Rule) -> bytes:
     return b"".join(struct.pack("HBBI", *step[:3], step[3] & 0xFFFF_FFFF) for step in steps)
 
 
-def header(steps: bytes, address: int) -> bytes:
-    """Give what `seccomp` is passed for a filter that lies at this address."""
-    return HEADER.pack(len(steps) // 8, address)
-
-
 def install(steps: bytes) -> int:
     """For this process and all that it starts. Negative where the machine does not allow it."""
     code = ctypes.create_string_buffer(steps)
-    # Any of them may then install a filter, and setuid programs gain nothing.
+    # Linux takes a filter from an ordinary user only if setuid programs gain nothing.
     _libc.prctl(PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
-    described = header(steps, ctypes.addressof(code))
+    described = HEADER.pack(len(steps) // 8, ctypes.addressof(code))
     return int(_libc.syscall(CALLS.seccomp, SET_MODE_FILTER, KEEP_SPECULATION, described))

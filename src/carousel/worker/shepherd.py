@@ -32,7 +32,7 @@ from carousel.worker.binding import Binding
 from carousel.worker.flock import Flock
 from carousel.worker.function import Resident
 from carousel.worker.in_place import InPlace
-from carousel.worker.job import Measures
+from carousel.worker.job import Handled, Measures
 from carousel.worker.orders import Answer, Begin, Order, Setup, Source
 from carousel.worker.program import Program
 from carousel.worker.removal import remove_tree
@@ -131,7 +131,7 @@ class Shepherd:
         imports = call.function and not others
         if begin.terse and program.is_short and program.cores == 1 and not imports:
             self._binding = Binding(others)
-        output, measures = self._produce(begin, program.payload, values, order, call.required)
+        output, facts = self._produce(begin, program.payload, values, order, call.required)
         program.is_short = time.monotonic() < self._began + TERSE_S
         if self._binding:
             self._binding.end()
@@ -140,9 +140,9 @@ class Shepherd:
         resident_bytes = self._resident.size_bytes if self._resident else 0
         if not (targets and fresh and (begin.terse or size > SMALL_BYTES)):
             folder.leave_only_output(begin.folder)
-            return send(orders.Made(output, [], resident_bytes, measures))
+            return send(orders.Made(output, [], resident_bytes, *facts))
         names = [name for name, _ in targets]
-        send(orders.Made(Survey(output.sha256, output.files, b""), names, resident_bytes, measures))
+        send(orders.Made(Survey(output.sha256, output.files, b""), names, resident_bytes, *facts))
         folder.leave_only_output(begin.folder)
         key = OutputKey(attempt.campaign, attempt.task, attempt.attempt)
         self._store(orders.Store(key, values.output, output, targets))
@@ -198,7 +198,7 @@ class Shepherd:
 
     def _produce(
         self, begin: Begin, payload: Payload, values: Values, order: Order, required: list[str]
-    ) -> tuple[Survey, Measures]:
+    ) -> tuple[Survey, tuple[Measures, Handled]]:
         """Run the command, and give its output once the disk is known to have lost nothing."""
         kept, allowed = [log_name(values.attempt)] * payload.keep_logs, payload.allow_empty_output
         # An empty file is a fair result of empty inputs.
@@ -226,7 +226,8 @@ class Shepherd:
             if had_files or answer.removed_in:
                 writeback.check_disks(begin.folder, since, had_files, answer.removed_in)
         cpu_ms = answer.cpu_ms if order.trace else self._awaited_cpu_ms() - before_ms
-        return output, (max(cpu_ms, 0), answer.peak_bytes >> 10, counters, tree.encoded())
+        measures = max(cpu_ms, 0), answer.peak_bytes >> 10, counters, tree.encoded()
+        return output, (measures, endings.handled(answer, payload))
 
     def _awaited_cpu_ms(self) -> int:
         """Return the CPU time of all its commands so far, as far as it shows without a trace."""

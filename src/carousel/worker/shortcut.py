@@ -21,11 +21,6 @@ def to(folder: str, scratch: str) -> str:
     return folder
 
 
-def paths(scratch: str) -> list[str]:
-    """Give each path by which a command may know the scratch."""
-    return [scratch, _link(scratch)] if scratch else []
-
-
 def remove(scratch: str) -> None:
     with contextlib.suppress(OSError):
         if os.readlink(link := _link(scratch)) == scratch:

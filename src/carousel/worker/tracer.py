@@ -7,8 +7,8 @@ when it forks, execs or gets a signal, and otherwise lets it run at full speed.
 A signal says who sent it, except KILL, one that is left pending, and one that `sigwait` takes
 without asking. A seccomp filter therefore shows the shepherd the signals that the command itself
 sends, and any other is the machine's. It also shows each `sigwait` and `signalfd`, which take a
-signal without a stop; each change of standard input, for `roles`; what `watching` asks for; and
-each removal of a file, which can then no longer be asked whether its disk has lost any of it.
+signal without a stop; each change of standard input, for `roles`; and each removal of a file,
+which can then no longer be asked whether its disk has lost any of it.
 
 This file imports only the standard library, as the warden does.
 """
@@ -20,15 +20,19 @@ import os
 import struct
 import time
 from collections import Counter, OrderedDict
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from signal import (
+    SIGBUS,
     SIGCHLD,
     SIGCONT,
+    SIGFPE,
     SIGHUP,
+    SIGILL,
     SIGINT,
     SIGKILL,
     SIGPIPE,
     SIGQUIT,
+    SIGSEGV,
     SIGSTOP,
     SIGTERM,
     SIGTRAP,
@@ -42,12 +46,10 @@ from signal import (
     SIGXCPU,
 )
 
-from carousel.worker import cuts, proc, ptrace, resuming, seccomp, watching
+from carousel.worker import cuts, proc, ptrace, resuming, seccomp
 from carousel.worker.roles import Process
-from carousel.worker.root_prompt import RootCrashes
-from carousel.worker.seccomp import ALLOW, CALLS, NAMINGS, TRACE
+from carousel.worker.seccomp import ALLOW, CALLS, TRACE
 from carousel.worker.verdict import End, Stopper
-from carousel.worker.writes import Files
 
 MARK_RETURNS, RETURNED = 1, SIGTRAP | 0x80  # an option, and the stops that it marks
 EVENT_FORK, EVENT_VFORK, EVENT_CLONE, EVENT_SECCOMP, EVENT_STOP = 1, 2, 3, 7, 128
@@ -65,6 +67,9 @@ HARMLESS = {*SUSPENDING, SIGCHLD, SIGURG, SIGWINCH}  # none asks a program to en
 REQUESTS = (SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXCPU)
 # A program that exits after one of these has survived it, as `dd` does a USR1.
 SURVIVABLE = {SIGPIPE, SIGUSR1, SIGUSR2}
+FAULTS = {SIGBUS, SIGFPE, SIGILL, SIGSEGV}  # each is a crash, even if the program catches it
+# So many kinds of handled failure are counted apart. Any further ones are counted under one name.
+MOST_HANDLED, OTHERS = 256, End("(others)", 1)
 # A signal can be taken after its sender has ended, so this many of the ended are remembered.
 REMEMBERED = 1_024
 MOST_FOLDERS = 1_000
@@ -74,7 +79,6 @@ ID_UNUSED_S = 1.0  # after that, an ended process's id may be a stranger's
 # The calls that send a signal take it second, except `tgkill`.
 FILTER = seccomp.program(
     *((call, (None, 0), TRACE) for call in (CALLS.dup2, CALLS.dup3)),
-    *watching.FOR_ALL,
     (CALLS.close, (0,), TRACE),
     (CALLS.exit_group, (), TRACE),
     (CALLS.unlink, (), TRACE),
@@ -125,10 +129,9 @@ def _sent(siginfo: bytes) -> tuple[int, int, int]:
 class Tracer:
     """It collects facts, and judges nothing: that is for `verdict`."""
 
-    def __init__(
-        self, command: int, before_removal: Callable[[], object] = bool, scratch: Iterable[str] = ()
-    ) -> None:
-        self._before_removal, self._files = before_removal, Files(scratch)
+    def __init__(self, command: int, before_removal: Callable[[], object] = bool) -> None:
+        self._before_removal = before_removal
+        self.handled: Counter[End] = Counter()  # failures whose status went to a parent
         self.signalled: tuple[int, str] | None = None  # the first signal from outside, and to whom
         self.cut_short = ""  # a process that may have lost part of a write
         self.stops_at_each_call = False
@@ -153,8 +156,6 @@ class Tracer:
         self._calls: dict[int, list[int]] = {}  # by thread: one that may return with a signal
         self._put_off: dict[int, list[int]] = {}  # by thread: one whose path cannot be read yet
         self._resumer, self._cuts = resuming.Resumer(), cuts.Cuts()
-        self._installer = watching.Installer()
-        self._root_crashes = RootCrashes()
         self._busy_until: dict[int, float] = {}  # by thread
         self._was_suspended = False  # from outside
         self._resumed_at = 0.0  # after its last STOP. It is infinite until then
@@ -163,7 +164,6 @@ class Tracer:
         """Look at a stopped thread, and let it go on as if nobody had."""
         event, number = status >> 8, status & 0xFF
         new, waits = thread not in self._live, False
-        has_signal = not (self._root_crashes.has_stepped(thread, status) or event)
         if new:
             self._born(thread)
             self._early.add(thread)
@@ -184,20 +184,16 @@ class Tracer:
             elif event == EVENT_SECCOMP:
                 self._filtered(thread, call := _call_of(thread))
                 waits = call[0] == CALLS.sigtimedwait or thread in self._put_off
-            elif number == RETURNED and self._installer.follows(thread):
-                self._installer.at_call(thread)
             elif number == RETURNED:
                 self._at_call(thread)
-            elif has_signal:
+            elif not event:
                 self._takes(thread, *_sent(ptrace.ask(ptrace.GETSIGINFO, thread, SIGINFO_BYTES)))
         steps = waits or self.stops_at_each_call or thread in self._stepped or thread in self._asked
-        is_followed = any(x.follows(thread) for x in (self._cuts, self._resumer, self._installer))
+        is_followed = self._cuts.follows(thread) or self._resumer.follows(thread)
         onward = ptrace.SYSCALL if steps or is_followed else ptrace.CONT
         if event == EVENT_STOP and number != SIGTRAP:
             onward = ptrace.LISTEN
-        elif self._root_crashes.follows(thread):
-            onward = ptrace.SINGLESTEP
-        ptrace.order(onward, thread, number if has_signal and number != RETURNED else 0)
+        ptrace.order(onward, thread, 0 if event or number == RETURNED else number)
 
     def stop_at_each_call(self, is_wanted: bool) -> None:
         """Have every thread stop before and after each of its system calls, or no longer."""
@@ -224,9 +220,9 @@ class Tracer:
         with contextlib.suppress(OSError):
             if (fields := proc.Status(thread)).process == thread:
                 self._look_for_pending(fields)
-                if status := status or self._root_crashes.status(thread):
+                if status:
                     end = End(fields.name, status, stopped_by=self._stopper(fields, status))
-                    self._process(thread).failed(end, fields)
+                    self._count(self._process(thread).failed(end, fields))
                 if thread in self._live:
                     self._ended_cpu_s += proc.cpu_s(thread)
                 self._goes_to_parent(fields)
@@ -282,12 +278,17 @@ class Tracer:
         self.cut_short = self.cut_short or proc.name_of(thread)
 
     def _report(self, end: End, process: Process) -> None:
-        if end.status < 0 or end.role != "child":  # there may be no end to the others
+        if not end.is_handled:
             self._ends.setdefault(end, process)
+
+    def _count(self, end: End) -> None:
+        if end.is_handled and end.stopped_by != "another":
+            has_room = end in self.handled or len(self.handled) < MOST_HANDLED
+            self.handled[end if has_room else OTHERS] += 1
 
     def _process(self, pid: int) -> Process:
         if pid not in self._processes:
-            self._processes[pid] = Process(pid, None, self._report, self._files)
+            self._processes[pid] = Process(pid, None, self._report)
         return self._processes[pid]
 
     def _born(self, thread: int) -> None:
@@ -297,9 +298,8 @@ class Tracer:
         self._live.add(thread)
 
     def _is_process(self, pid: int, parent: int, fields: proc.Status | None) -> None:
-        self._processes[pid] = Process(pid, self._processes.get(parent), self._report, self._files)
+        self._processes[pid] = Process(pid, self._processes.get(parent), self._report)
         self._processes[pid].born(fields)
-        self._installer.ask(pid, self._processes[pid].newly_watched())
 
     def _gone(self, thread: int) -> None:
         self._live.discard(thread)
@@ -309,8 +309,6 @@ class Tracer:
         self._busy_until.pop(thread, None)
         self._put_off.pop(thread, None)
         self._cuts.forget(thread)
-        self._installer.forget(thread)
-        self._root_crashes.forget(thread)
         self._calls.pop(thread, None)
         if process := self._processes.get(thread):
             process.ended()
@@ -362,8 +360,7 @@ class Tracer:
         if (former := ptrace.other_id(process)) != process:
             self._early.discard(former)
             self._gone(former)
-        self._process(process).started_program(watching.is_possible(process))
-        self._installer.ask(process, self._process(process).newly_watched())
+        self._process(process).started_program()
 
     def _filtered(self, thread: int, call: list[int]) -> None:
         """Deal with a call that the filter shows, now or else once it has read its own path."""
@@ -374,21 +371,9 @@ class Tracer:
 
     def _note_call(self, thread: int, call: int, arguments: list[int]) -> None:
         first, second, third, *_ = arguments
-        if naming := NAMINGS.get(call):
-            self._names(thread, naming, arguments)
-        elif call in (CALLS.dup2, CALLS.dup3) and second == 1:
-            if process := self._processes.get(thread):
-                process.writes.takes(first)
-        elif call == CALLS.close or (call in (CALLS.dup2, CALLS.dup3) and second == 0):
+        if call == CALLS.close or call in (CALLS.dup2, CALLS.dup3):
             if process := self._processes.get(thread):
                 process.replaces_input(None if call == CALLS.close else first)
-        elif call in watching.WRITES:
-            self._process(self._leader_of(thread)).writes_to(arguments[watching.WRITES[call]])
-        elif call in watching.MAKES_FIFO:
-            self._files.has_fifo = True
-            for shell in self._process(self._leader_of(thread)).inner_shells():
-                shell.may_lose_reader()
-                self._installer.ask(shell.pid, shell.newly_watched())
         elif call == CALLS.exit_group:  # which removes its files that have no name
             self._before_removal()
         elif call == CALLS.unlink:
@@ -402,11 +387,6 @@ class Tracer:
         else:
             number = ctypes.c_int(third if call == CALLS.tgkill else second).value
             self._sends(thread, call, ctypes.c_int(first).value, number)
-
-    def _names(self, thread: int, naming: seccomp.Naming, arguments: list[int]) -> None:
-        start = proc.AT_FDCWD if naming.start is None else arguments[naming.start]
-        path = proc.path_named(thread, ctypes.c_int(start).value, arguments[naming.path])
-        self._process(self._leader_of(thread)).names(os.path.normpath(path))
 
     def _removes(self, thread: int, start: int, address: int) -> None:
         self._before_removal()
@@ -507,14 +487,17 @@ class Tracer:
     def _gets(self, thread: int, number: int, code: int, sender: int) -> None:
         from_process = code in (SI_USER, SI_QUEUE, SI_TKILL)
         if not from_process and (code != SI_KERNEL or number not in (SIGHUP, SIGXCPU)):
-            # A timer or a fault otherwise matters only if the process dies of it.
-            return self._root_crashes.gets(thread, number)
+            # A timer, or a fault with no handler, matters only if the process dies of it.
+            if number in FAULTS:
+                leader = proc.Status(self._leader_of(thread))
+                if leader.has(b"SigCgt", number):
+                    end = End(leader.name, -number, is_caught=True)
+                    self._report(end, self._process(leader.process))
+            return
         process = (fields := proc.Status(thread)).process
         due = from_process and self._was_due(process, number)
         ids = fields.ids(b"NStgid") or [process]
         if from_process and sender == ids[-1]:  # which is also how a broken pipe sends PIPE
-            if number == SIGPIPE:
-                self._process(process).got_sigpipe()
             return
         ended_at = self._ended.get(sender)
         ours = ended_at is not None and (due or time.monotonic() < ended_at + ID_UNUSED_S)

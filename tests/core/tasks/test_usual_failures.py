@@ -141,7 +141,7 @@ def test_the_list_cannot_come_from_one_bad_host_that_is_far_quicker(failing, tas
 
     worker._start = without_its_status
     failing(lambda _, host: CUT if host == worker.host else SET_UP)
-    site.submit("reco", each(range(tasks)), seconds=1.1 * Durations().further_task_s)
+    site.submit("reco", each(range(tasks)), seconds=2 * Durations().second_host_s)
     site.until(lambda: not site.status("reco").open, 10**6)
     winners = set(site.catalog.campaign("reco").attempt.tolist())
     assert site.status("reco").committed == tasks and usual(site) == SET_UP

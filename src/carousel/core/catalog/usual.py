@@ -5,7 +5,9 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
-SAMPLE_TASKS, SAMPLE_HOSTS, SAMPLE_ATTEMPTS = 3, 2, 2
+from carousel.protocol.worker import SAMPLE_TASKS
+
+SAMPLE_HOSTS, SAMPLE_ATTEMPTS = 2, 2
 
 
 class Usual(msgspec.Struct, array_like=True, frozen=True):

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.usual import SAMPLE_ATTEMPTS, SAMPLE_HOSTS, SAMPLE_TASKS, Usual
+from carousel.core.catalog.usual import SAMPLE_ATTEMPTS, SAMPLE_HOSTS, Usual
 from carousel.core.context import Context
 from carousel.core.peers.presence import UP
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue, Worker
@@ -25,7 +25,7 @@ from carousel.core.tasks.dispatch import Dispatcher
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.workforce import Workforce
 from carousel.protocol import excuses
-from carousel.protocol.worker import Ended, Result, Verdicts
+from carousel.protocol.worker import SAMPLE_TASKS, Ended, Result, Verdicts
 
 MAX_HOSTS_ASKED = 3  # for a result from a second host
 
@@ -51,7 +51,7 @@ class UsualFailures:
         awaits_workers: Callable[[], bool],
         gets_files: Callable[[TaskQueue], bool],
     ) -> None:
-        """`gets_files` says whether tape is at work, with room for more of a campaign's files."""
+        """`gets_files` says whether tape is at work, or a campaign has room for more files."""
         self._context, self._awaits_workers, self._gets_files = context, awaits_workers, gets_files
         self._queues, self._workforce, self._dispatcher = parts
         self._workforce.screen = self._screen
@@ -192,7 +192,14 @@ class UsualFailures:
         """Say whether inputs are on their way to it: from tape, or from the campaigns above it."""
         step = queue.campaign.step
         above = [self._queues.all[it.id] for it in step.parent.family] if step else []
-        return self._gets_files(queue) or any(it.runs or self._is_fed(it) for it in above)
+        if (
+            queue.live
+            and queue.campaign.reads_tape
+            and queue.open_tasks
+            and self._gets_files(queue)
+        ):
+            return True
+        return any(it.runs or self._is_fed(it) for it in above)
 
     def _awaits_host(
         self, wait: _Wait, usual: Usual, pending: list[Run], *, may_repeat: bool

@@ -1,5 +1,6 @@
-"""A crash that ROOT's prompt catches fails the attempt. Faults that others handle do not."""
+"""A crash fails the attempt even if its program catches it, as ROOT's prompt does."""
 
+import shutil
 import subprocess
 
 import pytest
@@ -20,12 +21,14 @@ void *run(void *nothing) {
 """
 PROGRAM = """
 #include <pthread.h>
+#include <signal.h>
 void *run(void *);
 int main(int count, char **words) {
     pthread_t thread;
     for (char *step = words[1]; *step; step++) {
         if (*step == 't') pthread_create(&thread, 0, run, 0), pthread_join(thread, 0);
         else if (*step == 'x') return 129;
+        else if (*step == 'd') signal(SIGSEGV, SIG_DFL), *(volatile int *)8 = 1;
         else run(0);
     }
 }
@@ -44,7 +47,9 @@ def build(tmp_path):
     return build
 
 
-@pytest.mark.parametrize("lines", ["ROOT s", "ROOT t", "ROOT sss; echo", "ROOT s | cat"])
+@pytest.mark.parametrize(
+    "lines", ["ROOT s", "ROOT t", "ROOT sss; echo", "ROOT s | cat", "ROOT sx || :"]
+)
 async def test_a_crash_that_roots_prompt_catches_fails_the_attempt(bench, build, lines):
     why = await bench.fail(SCRIPT, f"echo; {lines.replace('ROOT', str(build()))}", ">", "x")
     assert why.outcome == "failed" and why.cause.startswith("a process got signal 11")
@@ -55,10 +60,17 @@ async def test_the_line_that_the_failure_prints_excuses_it(bench, build):
     assert await bench.run(SCRIPT, f"{build()} s; echo", ">", "x", may_fail=["root.exe:SEGV"])
 
 
-async def test_a_status_that_tells_of_the_crash_is_still_the_scripts_affair(bench, build):
-    assert await bench.run(SCRIPT, f"{build()} sx || echo", ">", "x")
+async def test_so_does_one_that_any_other_program_catches(bench, build):
+    why = await bench.fail(SCRIPT, f"{build('probe', 'libjvm.so')} stst; echo", ">", "x")
+    assert "probe caught signal 11" in why.log_tail
 
 
-@pytest.mark.parametrize("names", [{"library": "libjvm.so"}, {"program": "probe"}])
-async def test_faults_that_others_handle_are_no_crash(bench, build, names):
-    assert await bench.run(SCRIPT, f"{build(**names)} stst; echo", ">", "x")
+async def test_java_may_catch_faults_but_not_die_of_one(bench, build):
+    assert await bench.run(SCRIPT, f"{build('java')} stst; echo", ">", "x")
+    why = await bench.fail(SCRIPT, f"{build('java')} sd | cat; echo", ">", "x")
+    assert "java was ended by signal 11" in why.log_tail
+
+
+@pytest.mark.skipif(not shutil.which("java"), reason="Java is not installed")
+async def test_real_java_commits(bench):
+    assert await bench.run(SCRIPT, "java -Xmx64m --version", ">", "x") and not bench.handled
