@@ -33,7 +33,7 @@ def test_only_the_cut_input_is_held_beside_set_up_code_that_fails(tmp_path):
         for name, usual in (("script", "which:1"), ("function", "sh:7")):
             keys = f"name = '{name}'\nretries = 0\nallow_empty_output = true\n{forms[name]}"
             (file := tmp_path / f"{name}.toml").write_text(f"{keys}\ninputs.datasets = ['raw']")
-            carousel("submit", file, "--wait", status=Exit.INCOMPLETE)
+            carousel("submit", file, "--wait", status=Exit.HELD)
             status = carousel.json("status", name)
             assert (status["committed"], status["held"]) == (4, 1)
             assert f"in every task of revision 1: {usual}\n" in carousel("status", name)
