@@ -1,5 +1,7 @@
 # A lost reader excuses only a stage that wrote to nothing else
 
+**Replaced** by [a list of plain filters](cut-outputs.md).
+
 **Problem.** `zcat x | head` must commit, and `reco | tee out | head` must not. The rule looked at the descriptors that a stage had open when its reader left, and model testers got round it three times:
 by an inherited descriptor, by a pipe to the stage's own `gzip`, and by a loop, or a `tar xv`, that was between two files. One look cannot see what a process has done.
 

@@ -1,5 +1,7 @@
 # A command is judged by statuses alone
 
+**Extended** by [the usual list](cut-outputs.md), which also judges the statuses that a program receives.
+
 **Problem.** The worker tried to tell whether a dropped status was *meant*. It searched scripts for `wait`, `pipefail` and `exit 1`, counted the bytes that a
 process had written, and knew `xargs`, `timeout` and `head` by name. Each patch moved the error: ten known issues were left, in both directions, and a wrapper
 that ended with `rc=$?; grep -c WARNING log; exit $rc` committed 400 of 1,000 bytes for every task.

@@ -1,6 +1,8 @@
 # `main || exit 1` goes on after a failure inside `main`
 
-**Open.** Found by a model tester, on real processes. It committed 93,853 of 300,000 lines. So do `if ! main` and `( ... ) || exit 1`, and so does 0.4.0.
+**Ended** by [the usual list and its two companion rules](../cut-outputs.md). The rest of this entry describes 0.5.0.
+
+Found by a model tester, on real processes. It committed 93,853 of 300,000 lines. So do `if ! main` and `( ... ) || exit 1`, and so does 0.4.0.
 
 **Cause.** Within a command whose status is tested, Bash ignores `-e` and runs no `ERR` trap.
 

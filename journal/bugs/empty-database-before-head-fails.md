@@ -1,6 +1,8 @@
 # A sound stage before `| head` fails if it has an empty output open for reading and writing
 
-**Open.** Found by a model tester. It is a regression of [this fix](read-write-output-before-head-commits-empty.md): 0.4.0 commits `sqlite3 {output}/new.db 'SELECT ...' | head`.
+**Ended.** A stage's files are no longer watched: [only a plain filter may lose its reader](../cut-outputs.md).
+
+Found by a model tester. It is a regression of [this fix](read-write-output-before-head-commits-empty.md): 0.4.0 commits `sqlite3 {output}/new.db 'SELECT ...' | head`.
 
 **Cause.** An empty output that is open for writing counts as cut, since its bytes may be in a buffer or yet to come.
 

@@ -1,6 +1,8 @@
 # A failure in `echo "$(...)"` does not end a script
 
-**Open.** **Found** by a model tester. `echo "$(zcat cut.gz)"` commits what it got. So do `sort <<< "$(...)"`, `for x in $(...)` and `x="$(...) $(echo y)"`.
+**Ended** by [the usual list and its two companion rules](../cut-outputs.md). The rest of this entry describes 0.5.0.
+
+**Found** by a model tester. `echo "$(zcat cut.gz)"` commits what it got. So do `sort <<< "$(...)"`, `for x in $(...)` and `x="$(...) $(echo y)"`.
 
 **Cause.** Bash drops the status of a substitution in a command's word.
 

@@ -1,6 +1,8 @@
 # A failure before `&&` does not end a script
 
-**Open.** **Found** by a model tester. `xz -dc cut > hits && sha256sum hits`, with a line after it, commits.
+**Ended** by [the usual list and its two companion rules](../cut-outputs.md). The rest of this entry describes 0.5.0.
+
+**Found** by a model tester. `xz -dc cut > hits && sha256sum hits`, with a line after it, commits.
 
 **Cause.** Bash takes the left side for a question, and runs no `ERR` trap.
 

@@ -1,5 +1,7 @@
 # A loop that wrote through an inherited descriptor was excused before `| head`
 
+**Ended.** A stage's files are no longer watched: [only a plain filter may lose its reader](../cut-outputs.md).
+
 Found by a model tester, on real processes.
 
 **How it showed.** `exec 3>out; LOOP | head` committed a cut file. So did a loop, or `tar xv`, that had yet to open its next file.

@@ -1,5 +1,7 @@
 # `java Tool | head` ran into its time limit
 
+The search is [gone](../cut-outputs.md). The stop at each signal is a cost of `ptrace`, which the manual states.
+
 Found by a model tester, on real processes.
 
 **How it showed.** It takes seconds by hand.

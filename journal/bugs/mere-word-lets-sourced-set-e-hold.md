@@ -1,5 +1,7 @@
 # Words that only looked like `set +e` let a sourced function's hold
 
+**Ended** by [the usual list and its two companion rules](../cut-outputs.md). The rest of this entry describes 0.5.0.
+
 Found by a model tester, on real processes. 0.4.0 has it too. **Open** for a comment with a quote in it.
 
 **How it showed.** A cut output committed after a sourced function's `set +e`, if the script had `reco --set beam=e+e-`, or `true # the site's setup does set +e`.

@@ -1,5 +1,7 @@
 # A stage that wrote through its own pipe was excused before `| head`
 
+**Ended.** A stage's files are no longer watched: [only a plain filter may lose its reader](../cut-outputs.md).
+
 Found by a model tester, on real processes.
 
 **How it showed.** `awk '{ print | "gzip > out"; print }' | head` committed a cut file.

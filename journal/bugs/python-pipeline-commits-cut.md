@@ -1,5 +1,7 @@
 # A Python pipeline commits though its first program has failed
 
+**Ended** by [the usual list and its two companion rules](../cut-outputs.md). The rest of this entry describes 0.5.0.
+
 Found by a model tester, on real processes.
 
 **How it showed.** `p = Popen(zcat); run(sort, stdin=p.stdout, check=True)` committed a cut output.

@@ -1,5 +1,7 @@
 # A stage was excused for an output that it had open for reading too
 
+**Ended.** A stage's files are no longer watched: [only a plain filter may lose its reader](../cut-outputs.md).
+
 Found by a model tester, on real processes.
 
 **How it showed.** `reco OUT | head` committed an empty file that was opened with `w+`, and an SQLite database with 11 of 300 rows.

@@ -1,5 +1,7 @@
 # `exec 3>{output}/a; yes | prog` failed, and a stage that wrote to another inherited file was excused
 
+**Ended.** A stage's files are no longer watched: [only a plain filter may lose its reader](../cut-outputs.md).
+
 Found by a model tester, on real processes.
 
 **How it showed.** `prog` wrote straight to 3 and left, and `yes` was blamed for the file. 0.4.0 commits that. With the roles swapped, and a file outside the output or `head >&3`, a cut file committed.

@@ -1,5 +1,7 @@
 # A loop of redirections took over ten times the CPU of 0.4.0
 
+**Ended.** A stage's files are no longer watched: [only a plain filter may lose its reader](../cut-outputs.md).
+
 Found by the model that wrote the fix, with `bench/alternatives/tracing.py`.
 
 **How it showed.** 2,000 times `echo >> f` took 430 ms, not 30.

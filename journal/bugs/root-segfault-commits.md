@@ -1,5 +1,7 @@
 # A ROOT macro that crashes at ROOT's prompt commits half its output
 
+**Ended** by [the usual list and its two companion rules](../cut-outputs.md). The rest of this entry describes 0.5.0.
+
 **Fixed** for ROOT, and **open** for other programs. Found by a model tester, on real processes. `root -l -b <<E`, with `.x m.C` and `.q`, committed half of its events on a worker with no `gdb`.
 
 **Cause.** ROOT catches the `SEGV`, jumps back to its prompt, and exits with 0. No process dies, and no status tells.

@@ -1,5 +1,7 @@
 # A sourced file's `set +e` let every later failure of a script pass
 
+**Ended** by [the usual list and its two companion rules](../cut-outputs.md). The rest of this entry describes 0.5.0.
+
 **Found** by a model tester. `xz` failed after such a set-up file, and its cut output committed.
 
 **Cause.** The script relied on `-e`, which any file can turn off.

@@ -1,6 +1,8 @@
 # A script goes on after an error in arithmetic under `source` or `eval`
 
-**Open.** **Found** by a model tester. A sourced loop over `$((08))` commits two of its four lines.
+**A limit**, which [no rule can decide](../cut-outputs.md#what-no-rule-can-decide). The manual states it, and its test now expects the commit.
+
+**Found** by a model tester. A sourced loop over `$((08))` commits two of its four lines.
 
 **Cause.** Bash drops that command and reads the file's next, with no `ERR` trap, unless it is a subshell or in POSIX mode.
 

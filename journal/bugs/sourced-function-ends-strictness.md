@@ -1,5 +1,7 @@
 # A sourced function's `set +e` held in three further ways
 
+**Ended** by [the usual list and its two companion rules](../cut-outputs.md). The rest of this entry describes 0.5.0.
+
 **Open** for two of them. Found by a model tester, on real processes. Each committed a cut output.
 
 **A `set +e` in a comment** passed for the script's own. That is fixed: comments are left out, unless they might be the end of a quoted text with code after it.

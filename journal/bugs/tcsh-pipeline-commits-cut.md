@@ -1,6 +1,8 @@
 # A failed stage in a tcsh script commits
 
-**Open.** Found by a model tester, on real processes. `zcat cut.gz | sort > OUT`, with a line after it, commits a cut output. So does a failed job, even under `tcsh -e`.
+**Ended** by [the usual list and its two companion rules](../cut-outputs.md). The rest of this entry describes 0.5.0.
+
+Found by a model tester, on real processes. `zcat cut.gz | sort > OUT`, with a line after it, commits a cut output. So does a failed job, even under `tcsh -e`.
 
 **Cause.** tcsh is not among the shells whose stages and jobs the tracer knows. It counts as any program that receives a status and ignores it.
 

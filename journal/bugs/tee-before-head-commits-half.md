@@ -1,5 +1,7 @@
 # `reco | tee out | head` committed a file that was cut off
 
+**Ended.** A stage's files are no longer watched: [only a plain filter may lose its reader](../cut-outputs.md).
+
 **Found** by a model tester. The manual listed it as a caveat.
 
 **Cause.** A stage that lost its reader was excused for all that it left undone.

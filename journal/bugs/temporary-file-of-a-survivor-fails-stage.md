@@ -1,6 +1,8 @@
 # `paste <(... | tac) | head` failed now and then
 
-**Open.** Seen once by a model tester, under load. With four such scripts on two cores, 284 of 400 runs failed.
+**Ended.** A stage's files are no longer watched: [only a plain filter may lose its reader](../cut-outputs.md).
+
+Seen once by a model tester, under load. With four such scripts on two cores, 284 of 400 runs failed.
 
 **How it showed.** `paste` "lost its reader, but it also wrote to" `work/tacKYu8DE`, which `tac` had long removed. `sort` with a small buffer did the same.
 

@@ -1,5 +1,7 @@
 # A wrapper before `| head` hid its child's cut file
 
+**Ended.** A stage's files are no longer watched: [only a plain filter may lose its reader](../cut-outputs.md).
+
 Found by a model tester, on real processes.
 
 **How it showed.** `sh run.sh | head` committed, since `run.sh` went on after its `tee` had died. Two more scripts committed because the cut file had once taken errors. And three sound ones failed, since a log that the stage had only inherited was changed by another.

@@ -32,7 +32,7 @@ class Durations:
     # While results wait for their revision's usual list.
     usual_look_s: float = 1  # between two looks at whether the wait is over
     further_task_s: float = 3_600  # at most, from one sample until a further task starts
-    second_host_s: float = 300  # at most, until a second host starts one
+    second_host_s: float = 3_600  # at most, until a second host starts one
 
     # For each thousand workers.
     crowd_return_s: float = 1  # more, for workers to come back when many have lost their links

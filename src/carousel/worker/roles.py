@@ -89,7 +89,8 @@ class Process:
             self._whole_pipes = reads.keys() & writes.keys()
         if is_first:
             self._log = proc.link(self.pid, 2)
-        self.is_piped = self.is_piped or self._prints_to_pipe()
+        elif not self.is_piped:
+            self.is_piped = self._prints_to_pipe()
 
     def replaces_input(self, source: int | None) -> None:
         """It is about to take a descriptor for its input, or to close that and open another."""

@@ -6,6 +6,7 @@ from carousel.core.catalog import snapshot
 from carousel.core.catalog.usual import Usual
 from carousel.core.durations import Durations
 from carousel.protocol.commands import Amend, SettingsChange
+from carousel.protocol.worker import Cancel
 from carousel.sim.workers import Worker
 from tests.support.failing_pilots import fail_at_once, starts
 from tests.support.productions import Works
@@ -141,11 +142,48 @@ def test_the_list_cannot_come_from_one_bad_host_that_is_far_quicker(failing, tas
 
     worker._start = without_its_status
     failing(lambda _, host: CUT if host == worker.host else SET_UP)
-    site.submit("reco", each(range(tasks)), seconds=2 * Durations().second_host_s)
+    site.submit("reco", each(range(tasks)), seconds=600)
     site.until(lambda: not site.status("reco").open, 10**6)
     winners = set(site.catalog.campaign("reco").attempt.tolist())
     assert site.status("reco").committed == tasks and usual(site) == SET_UP
     assert not any(run.worker is worker and run.attempt.attempt in winners for run in site.runs)
+
+
+@pytest.mark.parametrize("trouble", ["failover", "lost link", "handed back"])
+def test_a_second_host_that_is_briefly_out_of_reach_is_waited_for(failing, trouble):
+    site = Site(tidy(2), pools={"grid": (1, 1), "other": (1, 1)})
+    bad, good = site.nodes.workers
+    failing(
+        lambda attempt, host: {} if not attempt.campaign else CUT if host == bad.host else SET_UP
+    )
+    site.submit("long", each([1]), seconds=200, pools=["other"])
+    site.until(lambda: site.runs)
+    site.submit("reco", each([0]), seconds=1)
+    site.until(lambda: good.waiting)
+    if trouble == "handed back":
+        good._cancel(Cancel([good.waiting[0].attempt], only_waiting=True), site.now)
+    else:
+        good.waiting.clear()
+        good.alive = False
+        site.fail_over() if trouble == "failover" else good.disconnect()
+        site.wait(Durations().worker_grace_s - 2)
+        good.alive = True
+        site.dial()
+    site.finish()
+    winner = site.catalog.campaign("reco").attempt[0]
+    assert [run.worker for run in site.runs if run.attempt.attempt == winner] == [good]
+
+
+def test_of_two_busy_hosts_the_first_that_is_free_gives_the_sample(failing):
+    site = Site(tidy(3), pools={"a": (1, 1), "b": (1, 1), "c": (1, 1)})
+    failing(lambda attempt, _: SET_UP if attempt.campaign == 2 else {})
+    site.submit("long", each([1]), seconds=50_000, pools=["b"])
+    site.submit("short", each([2]), seconds=200, pools=["c"])
+    site.until(lambda: len(site.runs) == 2)
+    site.submit("reco", each([0]))
+    site.until(lambda: site.nodes.workers[1].waiting)
+    site.until(lambda: site.status("reco").committed, 400)
+    assert len({run.worker for run in site.runs if run.attempt.campaign == 2}) == 2
 
 
 def test_a_second_host_that_comes_later_still_shortens_the_list(failing):

@@ -27,7 +27,7 @@ from carousel.core.tasks.workforce import Workforce
 from carousel.protocol import excuses
 from carousel.protocol.worker import SAMPLE_TASKS, Ended, Result, Verdicts
 
-MAX_HOSTS_ASKED = 3  # for a result from a second host
+MAX_PLACED = 3  # attempts that other hosts may start and end with no sample
 
 
 @dataclass(eq=False, slots=True)
@@ -40,7 +40,7 @@ class _Wait:
     busy_at: float  # when a further task last seemed to be on its way
     runs: dict[Run, None] = field(default_factory=dict)
     host_due_at: float = math.inf  # by then a second host must have started an attempt
-    asked: dict[str, Run | None] = field(default_factory=dict)  # by host: the attempt given to it
+    placed: list[Run] = field(default_factory=list)  # the attempts given to other hosts
 
 
 class UsualFailures:
@@ -135,9 +135,9 @@ class UsualFailures:
         over = [run for run in wait.runs if usual.in_force or not _can_win(campaign, run)]
         self._release(wait, over)
         if context.now >= wait.host_due_at or usual.in_force:
-            placed = [run for run in wait.asked.values() if run and run.started == NOT_STARTED]
-            self._workforce.cancel(placed, only_waiting=True)
-            wait.asked = dict.fromkeys(wait.asked)
+            unstarted = [run for run in wait.placed if run.started == NOT_STARTED]
+            self._workforce.cancel(unstarted, only_waiting=True)
+            wait.placed.clear()
         if usual.in_force or not (wait.runs or (queue.live and queue.at_work)):
             del self._waits[queue.id, wait.revision]
             context.timers.cancel(self._look, wait)
@@ -212,21 +212,25 @@ class UsualFailures:
         if len(usual.hosts) >= SAMPLE_HOSTS:
             return False
         elsewhere = [run for run in pending if run.worker.host.name not in usual.hosts]
-        if any(run.started != NOT_STARTED or not is_late for run in elsewhere):
+        if any(run.started != NOT_STARTED for run in elsewhere):
             return True
-        if is_late or queue.hosts < SAMPLE_HOSTS or len(wait.asked) >= MAX_HOSTS_ASKED:
+        if is_late or sum(run.started != NOT_STARTED for run in wait.placed) >= MAX_PLACED:
             return False
-        if not (queue.ready_tasks() or may_repeat):
+        if not (elsewhere or queue.ready_tasks() or may_repeat):
             return True
-        tried = {*usual.hosts, *wait.asked}
-        workers = [it for it in self._workforce.suited(queue) if it.host.name not in tried]
-        with_room = [it for it in workers if it.load <= it.most and it.has(queue.needs, it.taken)]
-        if with_room and self._dispatcher.may_place(queue):
+        others = [it for it in self._workforce.suited(queue) if it.host.name not in usual.hosts]
+        able = [w for w in others if w.usable and w.load <= w.most and w.has(queue.needs, w.taken)]
+        if elsewhere:
+            is_queued = all(run.worker.load > run.worker.slots for run in elsewhere)
+            if is_queued and any(it.load < it.slots for it in able):  # that would start it sooner
+                self._workforce.cancel(elsewhere, only_waiting=True)
+            return True
+        if able and self._dispatcher.may_place(queue):
             if not queue.ready_tasks():
                 self._run_again(wait, [next(iter(wait.runs))])
-            worker = min(with_room, key=partial(_rank, queue))
-            wait.asked[worker.host.name] = self._dispatcher.place_on(queue, worker)
-        return bool(workers)
+            run = self._dispatcher.place_on(queue, min(able, key=partial(_rank, queue)))
+            wait.placed += [run] if run else []
+        return bool(others) or self._workforce.may_lack_workers_of(queue)
 
 
 def _rank(queue: TaskQueue, worker: Worker) -> tuple[bool, float]:

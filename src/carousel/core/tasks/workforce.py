@@ -342,21 +342,32 @@ class Workforce:
 
     def serves(self, queue: TaskQueue) -> bool:
         """Whether any worker would take the queue's tasks now, given a free slot."""
-        return any(self.suited(queue))
+        return any(worker.usable for worker in self.suited(queue))
 
     def suited(self, queue: TaskQueue) -> Iterator[Worker]:
-        """Yield the workers that would take the queue's tasks now, given a free slot."""
-        now, workers = self._context.now, self._by_name.values()
-        return (
-            w for w in workers if w.usable and w.pool.name in queue.pools and w.suits(queue, now)
-        )
+        """Yield the workers that could run the queue's tasks, with those that are briefly away."""
+        now, drained = self._context.now, self._context.catalog.site.drained_hosts
+        for worker in self._by_name.values():
+            stays = not worker.leaving and worker.host.name not in drained
+            if stays and worker.pool.name in queue.pools and worker.suits(queue, now):
+                yield worker
+
+    def may_lack_workers_of(self, queue: TaskQueue) -> bool:
+        """Say whether a worker that an earlier leader had for this campaign may yet come back."""
+        context, spans = self._context, queue.campaign.facts.spans
+        is_inherited = bool(spans) and spans[0][0] < context.started_at
+        return is_inherited and context.now < self._grace_ends_at()
 
     def fit_for_appeals(self, queue: TaskQueue) -> list[Worker]:
         """Return the workers for the queue on whose hosts it has succeeded and not failed since, or
         else those of the host with its last success. With no success, a few untried hosts will do.
         The last resort is an untried host on which other campaigns do well.
         """
-        now, able, breaker = self._context.now, list(self.suited(queue)), queue.breaker
+        now, able, breaker = (
+            self._context.now,
+            [w for w in self.suited(queue) if w.usable],
+            queue.breaker,
+        )
         untried = [worker for worker in able if worker.host.name not in breaker.losses]
         if breaker.won:
             hosts = breaker.proven - breaker.doubted

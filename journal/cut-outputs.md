@@ -1,0 +1,93 @@
+# A failed process is harmless only if every task has it
+
+**Problem.** A script or a program can drop a failed process's status, and the task then commits a cut output. 0.5.0 caught stages and jobs, and left the rest to the script.
+It had 24 known cases that committed: `zcat cut > x && cksum x`, `echo "$(zcat cut)"`, `main || exit`, a dropped `Popen`, tcsh, a sourced `set +e`, a caught crash, and stages before `| head`.
+These are not only users' mistakes. Real `EIO`, `ENOMEM`, `ENOSPC` and `EMFILE` under eight forms of script committed a cut output in 24 of 32 runs.
+
+Each patch had guessed from syntax or from a stage's files, and each guess bred further bugs: [lost readers](lost-readers.md) alone have over ten entries.
+Every faulty line has a sound twin with the same text, processes and statuses. So one run of one task cannot tell them apart.
+
+**Decision.** Use what one run lacks: other runs. Set-up code fails in the same way in every task, and a bad input or a bad machine does not.
+
+1. An attempt fails if its command, a stage or a job fails, a signal comes from outside, the scratch fills or loses a write, or a process crashes, even if it catches the fault.
+2. It also fails if any process fails more often than is usual for its revision, whoever receives the status.
+3. The excuses are `may_fail`, an end that the command itself orders, a plain filter's broken pipe, and Java's own faults.
+
+## The rules that were compared
+
+A prototype on 0.5.0 recorded every process of 333 scripts, and each rule judged those records. A run on a sound input stood for the usual list.
+The 24 tools include conda, ROOT, Lmod, Java, make and git. Another 64 scripts needed a `may_fail` line before, and still do.
+
+| rule | broken that commit, of 139 | open that commit, of 24 | harmless that fail, of 82 | tools that fail, of 24 | lines |
+| --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 0 | 23 | 3 | 0 | 1,581 |
+| `pipefail`, and signals | 51 | 21 | 37 | 4 | about 800 |
+| 0.5.0, and ShellCheck at submit | 0 | 17 | 8 | 2 | about 1,600 |
+| 0.5.0, and tree-sitter at submit | 0 | 19 | 6 | 1 | about 1,610 |
+| every process must succeed | 2 | 3 | 52 | 11 | about 800 |
+| every process that wrote a byte must | 16 | 6 | 38 | 6 | about 810 |
+| 0.5.0, and sentence 2 | 0 | 8 | 3 | 0 | about 1,680 |
+| **all three sentences** | 2 | 4 | 27 | 1 | about 1,200 |
+
+So sentence 2 by itself ends 15 of the open cases, and all 24 of the real faults. The other changes end the caught crash and three cases of `| head`, and shorten the code.
+Their cost is loud: a loop or a Python program before `head` needs the line that its failure prints. In the two broken scripts that now commit, `yes` stands for a writer, and no file loses a byte.
+The usual list alone lets 77 of the 139 commit, since a stage that fails in every task is usual. So the roles and the guards of `protocol/shell.py` stay.
+
+Of 21 tools, 11 had failed processes, and each had the same ones on two inputs. The table does not count harmless failures that only some tasks have.
+
+Two rules were rejected by reasoning. To commit once a second host agrees fails, since a cut input and a site-wide outage both repeat. A `check` command protects only those who write one.
+
+## How the list is learned
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| Who judges? | The leader. A result carries its counts, and the end of its log if it has any | The worker, with the list in its `Payload`. The first results need the leader's judgement anyway, so the rule would exist twice |
+| What becomes of an early result? | It stays on its worker, with no slot. The leader later asks for it again, as for a stale receipt | To hand it back. With 20,000 slots, the whole first wave would run twice |
+| Is a waiting result a success? | Not until it is judged | To count it. A bad host is quick, and would become the campaign's best proven one |
+| What is durable? | Each change of the samples | Only the final list. A failover would then forget a second run, and a pilot that leaves would take its sample along |
+| How does an only task run twice? | Its first result is refused, and the second commits | A duplicate beside the waiting result. It costs the same, but a duplicate that keeps failing is never charged while its twin is in the books |
+| What if no further task or host comes? | After a bounded wait the list comes into force, from at least two attempts. Later samples still lower it | To wait for ever. A waiting result keeps its claims, and the buffer may hold only one task. To fix the early list for good would let the first pilot of a pool teach its own faults |
+| What does a redo use? | Its family's list for that revision, which its own samples lower | A new list: a redo of one cut input would agree with itself. The old list unchanged: one that an outage had taught could not be mended |
+| Which calls of a function are samples? | Each process's first. A shepherd ends its first two such processes if a process failed in them | All calls. A later call lacks the imports' failures, so the list would be empty, and every new process would fail for ever |
+
+**A wrong guess.** The wait for a second task first ended when the campaign had no room for more files. A test with two large files then committed the cut one: the second file was on order, and so counted against that room.
+Now the wait goes on while tape is reading at all, or the campaign has room, for up to an hour. If tape is idle and the campaign has no room, the wait ends after 15 s.
+
+**A bug that a real cluster found.** The 32 faults ran as 32 campaigns on one bad host and one good one, and all coordinators were killed after 4 s. Two lists came from the bad host alone.
+The first version asked each other host once, and counted only hosts that were connected and usable. A good host that was slow to return, or whose waiting attempt was taken back, was so written off.
+Now a host counts until its worker expires, a new leader waits out the workers' grace, and only an attempt that has started counts as a try.
+
+The wait for a busy second host was first five minutes, for the sake of small requests. But a bad host is idle just because it is bad, while good ones run long tasks. It is now an hour.
+
+**A hang that reading found.** A worker offers 4 MiB of results at a time. Two waiting results with long lists of files would have kept the third from being offered. The verdict `waiting` frees that allowance.
+
+## Where the code departs from the prototype
+
+- **The filters and Java are excused beside `may_fail`, and not in its default.** 0.5.0 told owners to write the whole list, as in `["grep:1", "diff:1", "cmp:1", "ls:2"]`. With a new default, each such file would have lost `zcat x | head`.
+  No stored campaign has to be converted, and the printed line stays short.
+- **Java is excused only for a fault that it catches.** `java:SEGV` would also have excused a stage that dies of one, which 0.5.0 caught.
+- **A subshell that passes on an excused status is excused.** Otherwise `x=$(grep a f) || true` would need `bash:1`, which excuses every loop that is a stage.
+
+## Cost
+
+COSTS
+
+## What no rule can decide
+
+Each proof is a pair of tasks, one faulty and one sound, that give a worker the same observations. A rule sees only observations, so it treats both alike.
+
+1. **A failure that every sampled task has.** `cat {input} extra && echo` is faulty if `extra` must exist, and sound if it is optional. The text, the calls, the statuses and the bytes are the same.
+   Only the owner knows, and so `status` shows the list. A one-task campaign with a cut input is the same case. So is a fault that takes the place of a usual failure, in the same program and with the same status.
+2. **An error after which no process fails.** A sourced `echo "rate $((n / seconds))" >&2` divides by zero in a quick task, whose output is whole. A sourced `echo $((08)) > out` loses a line.
+   Bash drops one command in both, before that has made any call which could show what it was for. A builtin that fails under a sourced `set +e` is alike.
+   [What was tried](bugs/sourced-file-goes-on-after-error.md) in Bash itself gave other wrong results.
+3. **A program that gets an error, ignores it and exits with 0.** Only a stop at each system call would show the error. A probe for an optional file makes the same call, and gets the same error.
+4. **A filter with other work.** `sed 'w all' | head` cuts `all`, which matters only if `all` is a result and no scratch copy. [Watching its files](lost-readers.md) failed sound scripts, and still let three cut ones commit.
+
+So "no fault commits" holds for faults that end a process, or that the worker itself sees.
+
+## Tests
+
+`tests/worker/test_real_faults.py` has the 32 faults, and `test_bash_rules.py` the open cases with their twins. `tests/core/tasks/test_usual_failures.py` has the learning, and `tests/cli/test_usual_failures.py` a real cluster.
+
+Commit `bd6a3b5d` has the deleted design: `worker/writes.py`, `watching.py` and `root_prompt.py`.
