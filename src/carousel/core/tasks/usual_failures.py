@@ -145,6 +145,8 @@ class UsualFailures:
         context.timers.set(context.now + context.durations.usual_look_s, self._look, wait)
         if wait.runs and not self._awaits_workers():
             self._seek_samples(wait, usual)
+        elif wait.placed and wait.revision == campaign.revision:  # its only result runs again
+            self._awaits_host(wait, usual, self._pending(wait), may_repeat=False)
 
     def _seek_samples(self, wait: _Wait, usual: Usual) -> None:
         """Wait for further samples, ask for one, or put the list in force with those it has."""
