@@ -70,7 +70,21 @@ The wait for a busy second host was first five minutes, for the sake of small re
 
 ## Cost
 
-COSTS
+`bench/task_cpu.py` gives the CPU time of a worker and its command together, in ms a task. Each cell has three runs of 200 tasks, taken in turn on a shared 32-core VM under a load of about 35.
+
+| task | 0.5.0 | now |
+| --- | --- | --- |
+| one program | 6.0, 6.8, 6.2 | 6.8, 6.1, 5.9 |
+| a pipeline of three | 22.3, 22.9, 22.5 | 22.5, 21.4, 21.0 |
+| a script with two handled failures | 24.8, 24.5, 24.7 | 24.7, 24.3, 24.3 |
+| 100 redirections in a stage | 76.9, 70.5, 55.5 | 18.5, 15.8, 17.7 |
+
+Counting costs nothing that shows. The last row gains from the deleted watch on a stage's files.
+A first version also looked at the output of the command's own process, and one program then cost 6.3 to 6.9 ms against 6.1 to 6.2.
+
+The leader's part is one record for each revision with no usual failure, and a few for any other. A one-task campaign with a failed process takes twice as long, as does a two-task campaign whose tasks ran on one of several hosts.
+
+On a real cluster the 32 faults ran as 32 campaigns of four tasks, on one host that had the fault and one that did not, with all coordinators killed once. All 128 tasks committed whole outputs, and each list was right.
 
 ## What no rule can decide
 
