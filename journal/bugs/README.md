@@ -1136,3 +1136,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [handed-back-task-waits](handed-back-task-waits.md) | A task that a pilot handed back waited beside a free worker |
 | [deliveries-ignore-revocation](deliveries-ignore-revocation.md) | Deliveries showed their token to a revoked server, and a long poll at XRootD failed |
 | [delete-during-last-fsync-ends-node](delete-during-last-fsync-ends-node.md) | A delete during the last fsync of a recall ended the storage node |
+| [dropped-status-commits-cut](dropped-status-commits-cut.md) | A dropped status, a caught crash or `\| head` committed a cut output |
