@@ -59,11 +59,14 @@ class UsualFailures:
 
     def _screen(self, worker: Worker, results: list[Result]) -> list[Result]:
         """Return the results that do not wait. The unusual ones among them can no longer win."""
-        return [it for it in results if it.handled is None or not self._must_wait(worker, it)]
+        return [
+            replace(it, log_tail="") if it.log_tail else it  # it stays out of the log of commits
+            for it in results
+            if it.handled is None or not self._must_wait(worker, it)
+        ]
 
     def _must_wait(self, worker: Worker, result: Result) -> bool:
         campaign, counts = self._context.catalog.campaigns[result.campaign], result.handled or {}
-        log_tail, result.log_tail = result.log_tail, ""  # it stays out of the log of commits
         usual = campaign.facts.usual.get(result.revision)
         if (usual and not (usual.counts or counts)) or not _can_win(campaign, result):
             return False
@@ -79,7 +82,7 @@ class UsualFailures:
             self._wait(run, result.revision)
             return True
         if run and usual:
-            self._workforce.end(run, _failure(campaign, result, excess, usual, log_tail))
+            self._workforce.end(run, _failure(campaign, result, excess, usual))
         self._void(campaign, result.task, result.attempt)
         return False
 
@@ -252,15 +255,13 @@ def _list_of(campaign: Campaign, revision: int) -> Usual | None:
     return next((usual.for_a_redo() for usual in others if usual and usual.in_force), None)
 
 
-def _failure(
-    campaign: Campaign, result: Result, excess: dict[str, int], usual: Usual, log_tail: str
-) -> Ended:
+def _failure(campaign: Campaign, result: Result, excess: dict[str, int], usual: Usual) -> Ended:
     lines = [
         f"{name} happened {n} time{'s' * (n > 1)} in this attempt, and the revision's usual count "
         f"is {usual.counts.get(name, 0)}"
         for name, n in list(excess.items())[: excuses.NAMED_AT_MOST]
     ]
     advice = excuses.advice(campaign.name, campaign.spec.may_fail, excess)
-    tail = "\n".join([log_tail, *lines, advice]).lstrip("\n")
+    tail = "\n".join([result.log_tail, *lines, advice]).lstrip("\n")
     names = result.attempt, result.campaign, result.task, result.revision
     return Ended(*names, result.seconds, "failed", f"unusual failure {next(iter(excess))}", tail)
