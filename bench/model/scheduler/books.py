@@ -135,6 +135,7 @@ class Books(State):
             c.group.promised -= c.promised
             c.ticket = 0
             self.linked.pop(c, None)
+            self.productions.pop(c, None)
             self.levels -= Counter([c.terms.priority])
 
     def release(self, file: int) -> None:

@@ -50,6 +50,7 @@ class Line(State):
         c.volume = sum(task.weight for task in c.tasks)
         c.line = deque(task for task in c.tasks if task.linked)
         if self.is_request(c):
+            self.asked_s = self.now
             c.account = self.accounts[group, declaration.priority, *declaration.pools]
         if not self.append(c) and (self.is_request(c) or not self.redraw([c])):
             self.entrance.append(c)
@@ -109,6 +110,8 @@ class Line(State):
         self._log["active"].append((c.terms.name, self.now, None))
         c.left = len(c.tasks)
         self.levels[c.terms.priority] += 1
+        if not self.is_request(c):
+            self.productions[c] = None
         if c.line:
             self.linked[c] = None
         for task in c.tasks:

@@ -1,29 +1,52 @@
 """Whether a task may open."""
 
+import math
 from collections import deque
 from itertools import islice
 from pathlib import Path
 
-from scheduler.state import IDLE, REQUEST, SMALL, TAPE, TRIES, Campaign, Obstacle, State, Task
+from scheduler.state import (
+    DAY,
+    IDLE,
+    MINOR,
+    REQUEST,
+    SMALL,
+    TAPE,
+    TRIES,
+    Campaign,
+    Obstacle,
+    State,
+    Task,
+)
 
-BACKLOG = 1 / 3  # of the working room: what one campaign may have waiting for slots
-WINDOW = 16  # times the free room: what one campaign may hold
+# The usable room is the cap, less pins and backlogs.
+BACKLOG = 1 / 3  # of the working room: what one account may have waiting for slots
+START = 1 / 2  # of that, before the account has committed anything
+STALLED = 1  # of that, for which a stalled campaign's own tasks are opened
+WINDOW = 0.55  # of the usable room: a production's open tasks, on a site that has requests
+FEED = 1 / 8  # of the usable room: what may be open beyond the running tasks in any case
+MEMORY_S = 7 * DAY  # a site has requests for so long after the last one
+GREED = 16  # times the free room: the most that a production may have open
 CAUTION = 4  # bytes to commit, for each in the others' backlogs, to earn the free room once
-PINS = 1 / 3  # of the room that pins and backlogs leave: the pins that a sweep may make
-CEILING = 7 / 8
-TOP = 15 / 16
-PINNED = 3 / 4
-OWN = 1 / 4
-WAITING = 1 / 2
-SHARERS = 0
-START = 1 / 2
-EARLY = 1 / 8
-FITS = 3 / 4
+KEEP, SLOWER = 1 / 8, 4  # of the cap: kept from productions whose tasks run so many times longer
+PINS = 1 / 3  # of the usable room: the pins that a production may make beyond the line's width
+EARLY = 1 / 8  # of the cap: with more pins, no file is read early
+# Of the cap: how far pins and backlogs may grow by the files that are shared with...
+FITS = 3 / 4  # a production,
+CEILING = 0.92  # a request,
+TOP = 0.98  # and a request of a higher priority
+PINNED = 3 / 4  # likewise for the pins alone
+OWN = 1 / 4  # what a group's earlier requests have on disk counts this much again
+ORPHAN = 1
+RELIEF = 1
 
 
 class Room(State):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
+        self.productions: dict[Campaign, None] = {}
+        self.quickest: Campaign | None = None  # the healthy production with the shortest tasks
+        self.asked_s = -math.inf  # when the last request came
         self.in_the_way: dict[Campaign, None] = {}
         self.starved: tuple[Campaign, int, float] | None = None  # who, for what room, and when
 
@@ -33,16 +56,54 @@ class Room(State):
     def is_request(self, c: Campaign) -> bool:
         return c.volume < REQUEST * self.cap
 
+    def usable(self) -> int:
+        return self.cap - self.pinned - self.backlog
+
+    # A campaign's own limits.
+
     def room_for(self, c: Campaign) -> float:
         """Returns the bytes that the campaign could still book."""
-        free = self.cap - self.booked
-        if self.is_request(c):
-            return free
-        return max(0, min(free, WAITING * self.cap - self.waiting(c)))
+        room = self.cap - self.booked if self.is_request(c) else self.window_left(c)
+        if c.account.backlog:
+            limit = self.backlog_limit(c) * (STALLED if self.is_stalled(c) else 1)
+            room = min(room, limit - c.account.backlog)
+        return max(room, 0)
 
-    def waiting(self, c: Campaign) -> int:
-        return c.unready + c.backlog
-        return c.held - c.working
+    def window_left(self, c: Campaign) -> float:
+        free, opened = self.cap - self.booked, c.unready + c.backlog + c.working
+        if self.quickest and self.run_s(c) > SLOWER * self.run_s(self.quickest):
+            free -= max(0, KEEP * self.cap - self.quickest.held)
+        earned = (free / 2 + c.account.committed) / (CAUTION * (self.backlog - c.backlog) + 1)
+        times = min(GREED, earned)
+        left = (times * free - opened) / (1 + times)
+        if self.now > self.asked_s + MEMORY_S:
+            return left
+        usable = self.usable() + c.backlog
+        return min(left, max(WINDOW * usable, c.working + FEED * usable) - opened)
+
+    def run_s(self, c: Campaign) -> float:
+        """Returns how long the campaign's tasks run, as far as is known."""
+        return c.seen_s / c.seen if c.seen else (self.now - c.began_s if c.running else 0)
+
+    def find_quickest(self) -> None:
+        well = (c for c in self.productions if c.unread and not self.is_backed_up(c, 1 / 2))
+        well = (c for c in well if not self.is_stalled(c))
+        self.quickest = min(well, key=self.run_s, default=None)
+
+    def backlog_limit(self, c: Campaign) -> float:
+        room = min(self.cap - self.booked + self.unready, self.usable())
+        return BACKLOG * min(1, START + c.account.committed / self.cap) * max(room, 0)
+
+    def is_backed_up(self, c: Campaign, part: float) -> bool:
+        return c.account.backlog > 0 and c.account.backlog > part * self.backlog_limit(c)
+
+    def is_full(self, c: Campaign, free: int, part: float) -> bool:
+        if not c.opened and not self.is_request(c):
+            return False
+        return not self.room_for(c) or self.is_backed_up(c, part)
+
+    def is_clogged(self, c: Campaign) -> bool:
+        return c.pinned > self.width() + PINS * self.usable()
 
     def may_pin(self, file: int) -> bool:
         """Returns whether a drive may read the file in passing, for tasks that are not open."""
@@ -52,67 +113,104 @@ class Room(State):
             and max(self.booked, self.ahead_bytes + self.width()) + size <= IDLE * self.cap
         )
 
-    def is_backed_up(self, c: Campaign, part: float) -> bool:
-        room = min(self.cap - self.booked + self.unready, self.cap - self.pinned - self.backlog)
-        earned = BACKLOG * min(1, START + c.account.committed / self.cap)
-        if SHARERS and c.opened and self.waiting(c) > WAITING * self.cap * SHARERS:
-            return True
-        return c.account.backlog > max(0, part * earned * room)
-
-    def is_full(self, c: Campaign, free: int, part: float) -> bool:
-        if self.is_request(c):
-            return self.is_backed_up(c, part)
-        earned = (free / 2 + c.account.committed) / (CAUTION * (self.backlog - c.backlog) + 1)
-        over = c.held - c.pinned > min(WINDOW, earned) * free or not self.room_for(c)
-        return c.opened > 0 and (over or self.is_backed_up(c, part))
-
-    def is_clogged(self, c: Campaign) -> bool:
-        return c.pinned > self.width() + PINS * (self.cap - self.pinned - self.backlog)
+    # What a campaign may leave on disk for others.
 
     def fits(self, c: Campaign, other: Campaign) -> bool:
-        """Whether all that `c` could ever leave on disk for `other` has room."""
-        if other.lends and c is not other and self.is_request(c):
-            return True
+        """Returns whether all that `c` could ever leave on disk for `other` has room."""
+        if c is other:
+            return False
         left, ceiling = min(c.shared, other.shared), FITS
-        if self.is_request(c) and not self.is_stalled(c):
-            left += OWN * c.group.lent
-            ceiling = TOP if self.weight(c) > self.weight(other) else CEILING
+        if self.is_request(c):
+            if other.lends:
+                return True
+            if not self.is_stalled(c):
+                left += OWN * c.group.lent
+                ceiling = TOP if self.weight(c) > self.weight(other) else CEILING
             if other in self.linked and self.pinned + left > PINNED * self.cap:
                 return False
-        return c is not other and self.pinned + self.backlog + left <= ceiling * self.cap
+        return self.pinned + self.backlog + left <= ceiling * self.cap
 
-    def obstacle(self, task: Task, welcome: dict[Campaign, bool]) -> Obstacle | None:
-        c, size, free = task.campaign, self.size, self.cap - self.booked
-        new = [file for file in task.inputs if self.state[file] == TAPE]
-        need, idle = sum(size[file] for file in new), self.pinned + self.backlog
-        if self.starved and self.starved[0] is not c and self.booked > idle:
-            free -= self.starved[1]
-        if need > free or self.is_full(c, free, 1):
-            its_turn = not self.starved or self.starved[0] is c
-            if its_turn and not c.opened and idle + need <= self.cap and not self.is_stalled(c):
-                self.starved = c, need, self.now
-            return Obstacle("room", c)
+    def holds_up(self, other: Campaign, c: Campaign, welcome: dict[Campaign, bool]) -> bool:
+        """Returns whether the other's backlog keeps the files that both read on tape.
+
+        A visit that has left a campaign out goes on doing so.
+        """
+        if other is c or self.fits(c, other):
+            return False
+        part = 1 if other in welcome else 1 / 2
+        welcome[other] = welcome.get(other, True) and not self.is_backed_up(other, part)
+        if not welcome[other] and other.may_step_aside:
+            self.in_the_way[other] = None
+        return not welcome[other]
+
+    def find_sharer(
+        self, c: Campaign, new: list[int], welcome: dict[Campaign, bool]
+    ) -> Campaign | None:
+        """Returns a backed-up campaign that reads one of the new files. For a production, it also
+        returns one that holds up another's task for which a new file would become a pin.
+        """
+        seen = {c}
+        for file in new:
+            for other in self.owners[file]:
+                if other not in seen and self.holds_up(other, c, welcome):
+                    return other
+                seen.add(other)
+        if len(seen) == 1 or not self.backlog or self.is_request(c) or not ORPHAN:
+            return None
+        for file in (file for file in new if 0 < self.pending[file] <= 1 / MINOR):
+            for task in self.readers[file]:
+                if not task.open and task.campaign is not c:
+                    lacking = (f for f in task.inputs if self.state[f] == TAPE)
+                    for other in (o for f in lacking for o in self.owners[f] if o not in seen):
+                        if self.holds_up(other, task.campaign, welcome):
+                            return other
+                        seen.add(other)
+        return None
+
+    def find_clogged(self, task: Task, new: list[int]) -> Campaign | None:
+        """Returns a campaign for which the task would make too many pins out of turn."""
+        c, size = task.campaign, self.size
         pins = {c: -sum(size[f] for f in task.inputs if self.state[f] and c.pending[f] == 1)}
         for file in new:
             for other in self.owners[file]:
-                stays = other.pending[file] > (other is c and task.linked)
-                pins[other] = pins.get(other, 0) + size[file] * stays
-        is_head = task is self.first(self.line)
-        for other in (other for other in pins if not self.fits(c, other)):
-            if other is not c:  # a visit that has left a campaign out goes on doing so
-                part = 1 if other in welcome else 1 / 2
-                welcome[other] = welcome.get(other, True) and not self.is_backed_up(other, part)
-                if not welcome[other]:
-                    if other.may_step_aside:
-                        self.in_the_way[other] = None
-                    return Obstacle("sharer", other)
+                if other.pending[file] > (other is c and task.linked):
+                    pins[other] = pins.get(other, 0) + size[file]
+        for other, added in pins.items():
             guest = other is not c and self.is_request(c)
-            if pins[other] > 0 and not is_head and (guest or self.is_clogged(other)):
+            if added > 0 and (guest or self.is_clogged(other)) and not self.fits(c, other):
                 first = self.first(other.line)
                 if not first or task is not self.first(c.line) or task.turn > first.turn:
-                    return Obstacle("pins", other)
-        jump = sum(size[f] for f in new if self.pending[f] > task.linked and f not in self.ahead)
-        if jump and not is_head and self.ahead_bytes + jump + self.width() > self.cap:
+                    return other
+        return None
+
+    # The decision.
+
+    def lacks_room(self, c: Campaign, need: int) -> bool:
+        """Room is kept for one campaign at a time that has nothing open."""
+        free, idle = self.cap - self.booked, self.pinned + self.backlog
+        if self.starved and self.starved[0] is not c and self.booked > idle:
+            free -= self.starved[1]
+        if need <= free and not self.is_full(c, free, 1):
+            return False
+        its_turn = not self.starved or self.starved[0] is c
+        if its_turn and not c.opened and free < need <= self.usable() and not self.is_stalled(c):
+            self.starved = c, need, self.now
+        return True
+
+    def obstacle(self, task: Task, welcome: dict[Campaign, bool]) -> Obstacle | None:
+        c, size = task.campaign, self.size
+        new = [file for file in task.inputs if self.state[file] == TAPE]
+        if self.lacks_room(c, sum(size[file] for file in new)):
+            return Obstacle("room", c)
+        if other := self.find_sharer(c, new, welcome):
+            return Obstacle("sharer", other)
+        pins = [file for file in new if self.pending[file] > task.linked]
+        if not pins or task is self.first(self.line):
+            return None
+        if other := self.find_clogged(task, new):
+            return Obstacle("pins", other)
+        jump = sum(size[file] for file in pins if file not in self.ahead)
+        if jump and self.ahead_bytes + jump + self.width() > self.cap:
             return Obstacle("turn", c)
         return None
 
@@ -161,7 +259,7 @@ class Room(State):
     def relieve(self, c: Campaign) -> None:
         """While pins are many, open the tasks that free more of them than they make."""
         for task in list(islice(c.pinning, 4 * TRIES)):
-            if 2 * self.pinned < PINS * (self.cap - self.pinned - self.backlog):
+            if 2 * RELIEF * self.pinned < PINS * (self.cap - self.pinned - self.backlog):
                 return
             if not task.open:
                 c.pinning[task] = c.pinning.pop(task)

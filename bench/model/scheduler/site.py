@@ -29,6 +29,7 @@ class Scheduler(Books, Line, Room, Slots, Ordering, Turns, Visits, Drives):
     def tick(self) -> None:
         self.update_shares()
         self.update_pools()
+        self.find_quickest()
         if self.starved and self.now - self.starved[2] > 2 * TICK_S:
             self.starved = None
         self.admit_queued()

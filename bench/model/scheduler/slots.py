@@ -93,7 +93,9 @@ class Slots(State):
         attempt = self.start(c.terms.name, task.number, pool)
         self.attempts[attempt] = task
         task.attempts += (attempt,)
+        c.began_s = c.began_s or self.now
         c.running += 1
+        c.working += task.weight
         c.group.running[pool] += 1
         self.watch(attempt)
         if c.failures >= BREAKER:
@@ -114,6 +116,7 @@ class Slots(State):
         task = self.attempts.pop(attempt)
         c, task.attempts = task.campaign, tuple(a for a in task.attempts if a is not attempt)
         c.running -= 1
+        c.working -= task.weight
         c.group.running[attempt.pool] -= 1
         if outcome == "committed":
             c.failures, c.seen = 0, 0.99 * c.seen + 1

@@ -64,6 +64,7 @@ class Campaign(CampaignTurns):
     pinned: int = 0  # of those, its pins, less the guests
     unready: int = 0  # bytes of open tasks that wait for tape
     backlog: int = 0
+    working: int = 0  # bytes of the running attempts
     volume: int = 0  # bytes of all its inputs
     promised: int = 0  # its part of its group's
     left: int = 0  # tasks, as are the next two
@@ -74,6 +75,7 @@ class Campaign(CampaignTurns):
     seen_s: float = 0  # their run times,
     seen_bytes: float = 0  # and their inputs
     probe_s: float = 0
+    began_s: float = 0
     slot_ticket: int = 0
 
 
