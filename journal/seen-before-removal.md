@@ -1,5 +1,7 @@
 # Nothing is removed for a delivery until its files are seen
 
+**For `collect`**, [a hold](collect-holds-successors.md) has replaced this look.
+
 ## The problem
 
 Three removals rest on a delivery that may be weeks old: a drop once a step has read an output, `outputs --delete`, and a `collect`, which rests on the successor's.

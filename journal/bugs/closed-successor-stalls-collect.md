@@ -1,5 +1,7 @@
 # One successor that cannot be read stalls a `collect`
 
+**Ended** by [holding the successors](late-removal-takes-last-version.md), which replaced the code and the tests that are named here.
+
 Found by a model tester, on real processes. Open.
 
 **How it shows.** One task's folder of a redo is closed to every node. All 40 superseded outputs stay, with an alarm, until it is opened or `--unreplaced` is given.

@@ -1,5 +1,7 @@
 # `collect` removed last versions long after it had seen their successors
 
+**Ended** by [holding the successors](late-removal-takes-last-version.md), which replaced the code and the tests that are named here.
+
 Found by a model tester, on real processes.
 
 **How it showed.** The old files' share was read-only for a while, so their removal was tried again and again. Meanwhile the successors were lost. Once the share was mended, no task had a version.

@@ -1,5 +1,7 @@
 # `collect` says that outputs stay whose files it has already removed
 
+**Ended** by [holding the successors](late-removal-takes-last-version.md), which replaced the code and the tests that are named here.
+
 Found by a model tester, on real processes, in one run. It is open.
 
 **How it showed.** The successors of 16 outputs were lost during a slow removal. `collect` said "16 do NOT leave", and 10 had left.

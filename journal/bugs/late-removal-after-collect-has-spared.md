@@ -1,5 +1,7 @@
 # A removal went on after `collect` had said that the outputs stay
 
+**Ended** by [holding the successors](late-removal-takes-last-version.md), which replaced the code and the tests that are named here.
+
 Found by a model tester, on real processes, in [the fix for an old look](collect-removes-long-after-its-look.md).
 
 **How it showed.** The first request of a removal hung, and the successors were lost meanwhile. The leader looked again and spared all 6 outputs. The old order then removed them.

@@ -1,5 +1,7 @@
 # A paused node removes files after `collect` has said that they stay
 
+**Ended** by [holding the successors](late-removal-takes-last-version.md), which replaced the code and the tests that are named here.
+
 Found by a model tester, on real processes, as a gap in [the lapse of a removal](late-removal-after-collect-has-spared.md).
 
 **How it showed.** A node was paused for 12 s just before its order arrived, and the successors were lost meanwhile. The leader looked again and spared 16 outputs. The node woke and removed them all.

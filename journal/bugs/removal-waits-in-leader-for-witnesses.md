@@ -1,5 +1,7 @@
 # A removal waited for the log, and went out after `collect` had spared its files
 
+**Ended** by [holding the successors](late-removal-takes-last-version.md), which replaced the code and the tests that are named here.
+
 Found by a model tester, on real processes, as a third gap in [the lapse of a removal](late-removal-after-collect-has-spared.md).
 
 **How it showed.** Two of three witnesses were paused for 14 to 60 s, and the successors were lost meanwhile. `collect` said that 16 outputs stay, and all 16 went, in 3 runs of 3.

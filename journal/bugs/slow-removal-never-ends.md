@@ -1,5 +1,7 @@
 # A `collect` never ends at a very slow store
 
+**Ended** by [holding the successors](late-removal-takes-last-version.md), which replaced the code and the tests that are named here.
+
 Found by a model, by reading. A model tester saw its retries on real processes, for ten minutes. Open.
 
 **Cause.** An order has about 1,000 files, or one larger output, and at most 640 s. One that runs out of time begins again with its first file, and an object store takes as long over a file that is gone.

@@ -2,7 +2,6 @@
 
 from carousel.core.catalog import records as r
 from carousel.core.interface import Ready
-from carousel.protocol.delivery import RemoveFiles
 from carousel.protocol.storage import Delete
 from tests.support.watched import outbox
 
@@ -59,15 +58,3 @@ def test_so_does_a_delete():
     box.appending()
     box.appended()
     assert out == [Delete([7]), "barrier"] and not box.append_due
-
-
-def test_the_wait_for_the_log_counts_towards_a_removal_s_time_limit():
-    now = 100.0
-    box, out = outbox(clock=lambda: now)
-    box.carry_out(Ready(records=[PAUSED]))
-    box.appending()
-    now += 3
-    box.carry_out(Ready(sends=[(1, RemoveFiles(1, "/results", "", [], within_s=10))]))
-    now += 14
-    box.appended()
-    assert [it.within_s for it in out] == [-4]

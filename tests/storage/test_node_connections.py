@@ -6,14 +6,11 @@ import threading
 
 import pytest
 
-from carousel.core.outputs.parcels import entry
 from carousel.net.link import LeaderLink
 from carousel.protocol import storage as m
-from carousel.protocol.delivery import DeliverOutputs, OpenDestination, RemoveFiles
+from carousel.protocol.delivery import DeliverOutputs, OpenDestination
 from carousel.storage.export import Exporter
-from carousel.storage.node import StorageNode
-from tests.support.expected_failures import known
-from tests.support.exports import deliver, parcel, tree
+from tests.support.exports import parcel, tree
 from tests.support.sites import make_site, until
 from tests.support.sizes import both_sizes
 from tests.support.storage import read_of, rig_of
@@ -146,45 +143,3 @@ async def test_a_node_that_wakes_to_a_closed_connection_delivers_nothing(
     rig.send(DeliverOutputs(99, url, opened.mark, parcels))
     await until(ended.is_set)
     assert not opened.outage and not tree(tmp_path / "to")
-
-
-async def test_a_removal_that_ends_a_long_silence_lapses(rig, tmp_path, monkeypatch):
-    """It has waited in the socket, and its leader may have spared those files since."""
-    link, _ = await watched_link(rig, monkeypatch)
-    rig.announce(["s1", "s2"])
-    its = await parcel(rig, 1, {"a": b"x"}, "{output_id}/{file}")
-    await deliver(rig, to := tmp_path / "to", its)
-    entries = [entry("collected", its, its.templates)]
-
-    def removal(token):
-        return RemoveFiles(token, str(to), "", entries, within_s=3_600)
-
-    def after_a_silence(token):
-        link._heard_at -= 7_200
-        return removal(token)
-
-    with monkeypatch.context() as slow:
-        slow.setattr("carousel.net.link.STEADY_S", 1e6)  # however late the order is read
-        slow.setattr(StorageNode, "_order_holds", lambda *_: True)
-        assert (await rig.ask(after_a_silence)).outage and tree(to)
-    await until(lambda: link.hears_steadily)
-    await rig.ask(removal)
-    assert not tree(to)
-
-
-@known("journal/bugs/paused-node-removes-after-collect-has-spared.md")
-async def test_so_does_one_that_ends_a_silence_too_short_to_count(rig, tmp_path, monkeypatch):
-    link, _ = await watched_link(rig, monkeypatch)
-    rig.announce(["s1", "s2"])
-    its = await parcel(rig, 1, {"a": b"x"}, "{output_id}/{file}")
-    await deliver(rig, to := tmp_path / "to", its)
-    monkeypatch.setattr("carousel.net.link.LONG_SILENCE_S", 10_000)
-    monkeypatch.setattr(StorageNode, "_order_holds", lambda *_: True)
-
-    def after_a_silence(token):
-        link._heard_at -= 7_200
-        entries = [entry("collected", its, its.templates)]
-        return RemoveFiles(token, str(to), "", entries, within_s=3_600)
-
-    await rig.ask(after_a_silence)
-    assert tree(to)

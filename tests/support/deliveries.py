@@ -1,6 +1,7 @@
 """The small site in virtual time, with a destination that answers at once."""
 
 from collections import defaultdict
+from itertools import compress
 
 import numpy as np
 
@@ -47,7 +48,10 @@ class Delivering(Works):
         for peer, order in (send for send in sends if isinstance(send[1], m.Order)):
             self.orders.append(order)
             if not self.holds(order):
-                self.nodes.wire.nodes[peer].send(self.carry_out(order))
+                (node := self.nodes.wire.nodes[peer]).send(answer := self.carry_out(order))
+                if isinstance(order, m.ReadBackOutputs):
+                    keys = (it.key for it in compress(order.parcels, answer.found))
+                    node.outputs |= {key.attempt: key for key in keys}
 
     def carry_out(self, order):
         if not isinstance(order, m.DeliverOutputs):
@@ -130,7 +134,7 @@ class Moving(Restorable):
 
     def carry_out(self, order):
         self.place, self.down = self.places[order.url], order.url in self.dead
-        for route in order.routes if isinstance(order, m.FindOutputs) else ():
+        for route in order.routes if isinstance(order, m.FindOutputs | m.ReadBackOutputs) else ():
             at_route = m.FindOutputs(order.token, route.url, route.mark, [])
             if route.url in self.places and (refusal := self.places[route.url].refusal(at_route)):
                 return refusal

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from carousel.protocol import delivery as m
-from carousel.protocol.storage import OutputKey
+from carousel.protocol.storage import CheckOutputs, OutputKey
 from carousel.protocol.worker import OutputFile
 from carousel.storage.export.bucket import PART_BYTES
 from tests.support.s3_bucket import Bucket
@@ -57,6 +57,20 @@ async def deliver(rig, url, *parcels: m.Parcel, first: bool = True) -> m.Outputs
 
 async def find(rig, url, *parcels: m.Parcel, mark: str = "", **more) -> m.OrderDone:
     return await rig.ask(lambda token: m.FindOutputs(token, str(url), mark, [*parcels], **more))
+
+
+async def read_back(rig, url, outputs: dict[int, dict[str, bytes]], **more) -> m.OrderDone:
+    """`outputs` has the files of each attempt, whose paths begin with its id."""
+    sought = [packed(attempt, files, "{output_id}/{file}") for attempt, files in outputs.items()]
+    sums = [hashlib.sha256(b"".join(files.values())).digest() for files in outputs.values()]
+    return await rig.ask(lambda token: m.ReadBackOutputs(token, str(url), "", sought, sums, **more))
+
+
+async def stored(rig, attempts) -> list[int]:
+    """Return those of these attempts of which the node has a good copy."""
+    keys = [OutputKey(0, attempt, attempt) for attempt in attempts]
+    answer = await rig.ask(lambda token: CheckOutputs(token, keys, deep=True))
+    return sorted(set(attempts) - set(answer.missing))
 
 
 def arrived(answer: m.OutputsDelivered) -> list[int]:

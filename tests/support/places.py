@@ -81,6 +81,22 @@ class Place:
         urls = paths.shares(["out"], order.routes)
         return any(all(has(url, *paths.paths_of(*way)) for url in urls) for way in ways)
 
+    def gives(self, order: m.ReadBackOutputs, parcel: m.Parcel) -> bool:
+        """Tell whether one of the order's places has the output's file, with its content."""
+        ways = product(replace(parcel, files=ONE_FILE).namings(), parcel.templates)
+        copies = product(paths.shares(["out"], order.routes), ways)
+        found = (self.files.get(_at(url, *paths.paths_of(*way))) for url, way in copies)
+        return parcel.key.attempt in found
+
+    def _remove(self, doomed: m.DoomedPath) -> None:
+        """Any of an output's files stands for its ONE_FILE, and so does the lack of any."""
+        if doomed.path:
+            folder = doomed.path.rpartition("/")[0]
+            self.files.pop(_at(doomed.route, f"{folder}/{ONE_FILE[0].name}"), None)
+        else:
+            gone = [path for path in self.files if doomed.output_id in path.split("/")]
+            self.files = {path: it for path, it in self.files.items() if path not in gone}
+
     def archive(self, rng: Random, lossy: bool = True) -> None:
         """Put some of the files that wait on tape, and lose others from the site's disk."""
         for path in sorted(self.waiting):
@@ -125,12 +141,12 @@ class Place:
             answer.intent = answer.through in folder.keys() - written.keys()
         elif isinstance(order, m.FindOutputs):
             answer.found = [self.shows(order, parcel) for parcel in order.parcels]
+        elif isinstance(order, m.ReadBackOutputs):
+            answer.found = [self.gives(order, parcel) for parcel in order.parcels]
         elif isinstance(order, m.RemoveFiles):
-            ids = {entry.output_id for entry in order.entries if not entry.files}  # see ONE_FILE
-            self.files = {p: it for p, it in self.files.items() if ids.isdisjoint(p.split("/"))}
-            for file in (file for entry in order.entries for file in entry.files):
-                path = file.path.replace(file.name, ONE_FILE[0].name)
-                self.files.pop(_at(file.route, path), None)
+            for doomed in order.paths:
+                self._remove(doomed)
+            answer.removed = len(order.paths)
         return answer
 
     def standing(self) -> set[int]:

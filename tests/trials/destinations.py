@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from itertools import compress
 from random import Random
 
 from carousel.core.catalog import records as r
@@ -20,6 +21,7 @@ from carousel.sim.clock import Clock
 from carousel.sim.storage import StorageNode
 from tests.support.places import Place
 from tests.trials.checks import Checker, require
+from tests.trials.meanings import origin, root_of
 from tests.trials.sites import APART, CLASHING, IN_PLACE, OWN, URLS
 
 LATE_S = 100  # the mean delay of a request that outlives its order
@@ -40,6 +42,7 @@ def draw_change(rng: Random, name: str) -> DestinationChange:
 
 class Destinations:
     forgetful = False  # a place that fails a manifest loses the files that none lists
+    treacherous = False  # a place loses successors while their predecessors' removal is on its way
 
     def __init__(self, clock: Clock, rng: Random, checker: Checker) -> None:
         self.places: defaultdict[str, Place] = defaultdict(Place)  # by URL
@@ -55,6 +58,13 @@ class Destinations:
         self._by_mark: dict[str, Place] = {}  # those that have died, too
         self._known: dict[tuple[int, str], str] = {}  # marks, by campaign and URL
         self._seen: set[int] = set()  # attempts that were at a place when a node looked at it
+        self._versions = defaultdict[tuple[str, int], list[int]](list)  # attempts, by root and task
+        self._versions_of: dict[int, list[int]] = {}  # the same lists, by attempt
+        self._unreplaced: set[int] = set()  # campaigns whose latest `collect` says so
+        self._given_up: set[int] = set()  # attempts that such a `collect` has covered
+        self._delivered: set[int] = set()  # attempts that the log says are at a place
+        self._lost: set[int] = set()  # successors that a treacherous place has lost
+        self._doomed_in = defaultdict[int, set[int]](set)  # attempts, by campaign
 
     def mark(self) -> None:
         """Make the places folders with marks."""
@@ -95,8 +105,43 @@ class Destinations:
         if isinstance(order, m.DeliverOutputs):
             answer = m.OutputsDelivered(order.token, [])
             self._next(node, node.peer, order, answer, list(order.parcels))
+        elif isinstance(order, m.RemoveFiles) and self.treacherous:
+            self._lose_successors(order)
+            delay_s = self._rng.choice([1, 1, 30, 300]) * self._rng.random()
+            self._clock.after(delay_s, partial(self._run, node, node.peer, order))
         else:
             self._clock.after(self._delay_s() / 10, partial(self._run, node, node.peer, order))
+
+    def _lose_successors(self, order: m.RemoveFiles) -> None:
+        there = set(self.places[order.url].files.values())
+        old = sorted({it.attempt for it in order.paths} & there - self._given_up)
+        lost = {self._versions_of[it][-1] for it in old if self._rng.random() < 0.5}
+        lost &= self._delivered.difference(old)
+        self._lost |= lost
+        for place in self.places.values():
+            self._checker.seen["successors lost"] += len(lost.intersection(place.files.values()))
+            place.files = {path: it for path, it in place.files.items() if it not in lost}
+
+    def _last_versions(self) -> set[int]:
+        """Return the lost successors that must stay on the nodes: a redo has taken their tasks,
+        and has made nothing that stands.
+        """
+        there = {it for place in self.places.values() for it in place.files.values()}
+        standing = {
+            attempt
+            for account in self._checker.books.accounts
+            for task, attempt in account.winners.items()
+            if account.states[task] == TaskState.COMMITTED
+        }
+        return {it for it in self._lost - there if standing.isdisjoint(self._versions_of[it])}
+
+    def _check_removal(self, attempt: int) -> None:
+        """A later version is on a node or at a place, unless a fault has taken its last copy."""
+        checker, versions = self._checker, self._versions_of[attempt]
+        later = set(versions[versions.index(attempt) + 1 :])
+        there = {it for place in self.places.values() for it in place.files.values()}
+        left = later & (there | checker.sole_copies_lost) or any(map(checker.holders, later))
+        require(left or attempt in self._given_up, "removed a last version", f"attempt {attempt}")
 
     def _delay_s(self) -> float:
         return self._rng.uniform(0, 200 if self.slow else 2)
@@ -109,7 +154,11 @@ class Destinations:
                 self._forget(self.places[order.url])
             node.send(m.OrderDone(order.token, "no route"))
         else:
-            node.send(self._land(order))
+            node.send(answer := self._land(order))
+            if isinstance(order, m.ReadBackOutputs):
+                keys = [it.key for it in compress(order.parcels, answer.found)]
+                node.outputs |= {key.attempt: key for key in keys}
+                self._checker.seen["outputs read back"] += len(keys)
 
     def _forget(self, place: Place) -> None:
         listed, before = place.standing(), len(place.files)
@@ -122,12 +171,16 @@ class Destinations:
             return refusal
         if isinstance(order, m.FindOutputs):
             self._seen |= {it.key.attempt for it in order.parcels} & set(place.files.values())
-        for entry in order.entries if isinstance(order, m.RemoveFiles) else ():
-            require(entry.output_id in place.tombstones, "removed with no tombstone", entry.task)
-            require((entry.attempt, order.url) in self._doomed, "removed without leave", entry.task)
-        before = len(place.files)
+        for it in order.paths if isinstance(order, m.RemoveFiles) else ():
+            what = f"attempt {it.attempt}"
+            require(it.output_id in place.tombstones, "removed with no tombstone", what)
+            require((it.attempt, order.url) in self._doomed, "removed without leave", what)
+        before = list(place.files.values())
         answer = place.run_order(order)
-        self._checker.seen["files collected"] += before - len(place.files)
+        self._checker.seen["files collected"] += len(before) - len(place.files)
+        if len(place.files) < len(before):
+            for attempt in set(before).difference(place.files.values()):
+                self._check_removal(attempt)
         return answer
 
     def _next(
@@ -180,6 +233,7 @@ class Destinations:
 
     def durable(self, record: r.Record) -> None:
         """The books have it already."""
+        self._note_versions(record)
         if isinstance(record, r.Declared):
             number = len(self._specs)
             self._specs.append(record.spec.destination)
@@ -210,6 +264,36 @@ class Destinations:
                 self._check_delivery(record.campaign, task, record.flags, there)
         elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DROPPED:
             self._check_late_drop(record.campaign, r.unpack(record.tasks).tolist())
+
+    def _note_versions(self, record: r.Record) -> None:
+        accounts = self._checker.books.accounts
+
+        def attempts(tasks: bytes) -> set[int]:
+            return {accounts[record.campaign].winners[it] for it in r.unpack(tasks).tolist()}
+
+        if isinstance(record, r.Committed):
+            for it in record.results:
+                key = root_of(accounts[it.campaign]), origin(accounts[it.campaign], it.task)
+                self._versions[key].append(it.attempt)
+                self._versions_of[it.attempt] = self._versions[key]
+        elif isinstance(record, r.CollectGiven):
+            (self._unreplaced.add if record.unreplaced else self._unreplaced.discard)(
+                record.campaign
+            )
+        elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DOOMED:
+            self._doomed_in[record.campaign] |= attempts(record.tasks)
+        elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.DELIVERED:
+            self._delivered |= attempts(record.tasks)
+        elif isinstance(record, r.DeliveriesUndone):
+            self._delivered -= attempts(record.tasks)
+        elif isinstance(record, r.OutputsUnflagged) and record.flags & TaskFlag.DROPPED:
+            for each in (self._dropped, self._checker.dispensable, self._checker.books.deleted):
+                each -= attempts(record.tasks)
+        if (
+            isinstance(record, r.CollectGiven | r.OutputsFlagged)
+            and record.campaign in self._unreplaced
+        ):
+            self._given_up |= self._doomed_in[record.campaign]
 
     def _check_late_drop(self, number: int, tasks: list[int]) -> None:
         """Outputs that were kept for a step are at the place. A folder may die only once seen."""
@@ -256,7 +340,7 @@ class Destinations:
         """What is still to come, as the name of the rule that is broken if it never does."""
         if any(map(self.lacking, range(len(self._specs)))):
             return "outputs not delivered"
-        if any(map(self._checker.holders, self._dropped)):
+        if any(map(self._checker.holders, self._dropped - self._last_versions())):
             return "outputs not dropped"
         accounts = self._checker.books.accounts
         for number, (spec, account) in enumerate(zip(self._specs, accounts, strict=True)):

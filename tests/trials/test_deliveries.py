@@ -8,13 +8,13 @@ import pytest
 
 from carousel.core.catalog.records import FolderReplaced
 from carousel.core.context import Sighting
-from carousel.core.outputs import clerk, courier, outlet, redirect, senders
+from carousel.core.outputs import clerk, courier, holds, outlet, redirect, senders
 from carousel.protocol import commands as c
 from tests.trials.checks import Violation
 from tests.trials.meanings import origin
 from tests.trials.production import ProductionTrial
 from tests.trials.releases import Releases
-from tests.trials.sites import OWN
+from tests.trials.sites import OWN, URLS
 from tests.trials.trial import Trial
 
 TROUBLES = ["redirect", "in_the_way", "destination_down", "destination_slow"]
@@ -65,6 +65,51 @@ def collecting(trial: Trial) -> Trial:
     for tenth in range(1, 10):
         trial.clock.at(trial.site.span_s * tenth / 10, partial(trial.owners.collect, trial.council))
     return trial
+
+
+def treacherous(seed: int, faults: list[str]) -> Trial:
+    """Return a trial whose owner drops outputs, redoes often, and never says `--unreplaced`."""
+
+    def collect():
+        for declared in trial.site.campaigns:
+            trial.owners.command(trial.council, c.Collect(campaign=declared.spec.name))
+
+    def drop():
+        there = c.DestinationChange(url=URLS[0], path=OWN, drop=True)
+        for declared in trial.site.campaigns:
+            trial.owners.command(
+                trial.council, c.Amend(campaign=declared.spec.name, destination=there)
+            )
+
+    trial = Trial(seed, ["delivered", "split"], ["releases", *faults])
+    trial.council.destinations.treacherous = True
+    trial.owners.collect = lambda _: collect()
+    for twentieth in range(1, 20):
+        trial.clock.at(trial.site.span_s * twentieth / 20, drop if twentieth % 6 == 1 else collect)
+    return trial
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [["failover", "deposed"], ["node_restart", "node_cut", "rot"], TROUBLES],
+    ids=str,
+)
+def test_no_removal_takes_a_last_version_whenever_it_lands(faults):
+    seen = sum((treacherous(seed, faults).run() for seed in range(30)), Counter())
+    assert seen["files collected"] and seen["successors lost"] and seen["outputs read back"]
+
+
+def test_a_hold_that_keeps_no_copy_is_caught(monkeypatch):
+    def releasing(self, *decision):
+        decide(self, *decision)
+        for heir, rows in self._successors.items():
+            self._release(heir, rows)
+
+    decide = holds.Hold.decide
+    monkeypatch.setattr(holds.Hold, "decide", releasing)
+    with pytest.raises(Violation, match="removed a last version"):
+        for seed in range(30):
+            treacherous(seed, []).run()
 
 
 def collect_a_whole_redo(trial: Trial) -> None:

@@ -97,7 +97,6 @@ class Leader:
             drop=self.hub.drop,
             run=self._start_job,
             look_up=self._start_lookup,
-            clock=time.monotonic,
         )
         self._offload = offload
         self._lookups: set[asyncio.Task[Any]] = set()

@@ -13,7 +13,6 @@ from carousel.core.interface import Job, Lookup, Peer, Ready
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
-from carousel.protocol.delivery import RemoveFiles
 from carousel.protocol.storage import Delete, Unlink
 
 Sends = list[tuple[Peer, Message]]
@@ -27,7 +26,6 @@ class _Append:
 
     sends: Sends = field(default_factory=list)
     then: list[Callable[[], None]] = field(default_factory=list)
-    removals: list[tuple[RemoveFiles, float]] = field(default_factory=list)  # and since when
     # Until it is durable, a file id could yet mean other bytes, or a campaign not have started.
     holds_eager: bool = False
 
@@ -46,10 +44,9 @@ class Outbox:
         drop: Callable[[Peer], None],
         run: Callable[[Job], None],
         look_up: Callable[[Lookup], None] = lambda _: None,  # only deliveries need a ledger
-        clock: Callable[[], float] = lambda: 0.0,  # and a clock
     ) -> None:
         self._store, self._send, self._answer = store, send, answer
-        self._drop, self._run, self._look_up, self._clock = drop, run, look_up, clock
+        self._drop, self._run, self._look_up = drop, run, look_up
         self._next: _Append | None = None
         self._in_flight: _Append | None = None
 
@@ -97,9 +94,6 @@ class Outbox:
     def appended(self) -> None:
         done, self._in_flight = self._in_flight, None
         if done:
-            # The core's time limit for a removal has been running, and it may spare the files.
-            for removal, since in done.removals:
-                removal.within_s -= self._clock() - since
             self._send(done.sends)
             for then in done.then:
                 then()
@@ -111,7 +105,6 @@ class Outbox:
 
     def _send_after(self, latest_first: list[_Append], sends: Sends) -> None:
         if latest_first:
-            (append := latest_first[0]).sends.extend(sends)
-            append.removals += [(it, self._clock()) for _, it in sends if type(it) is RemoveFiles]
+            latest_first[0].sends.extend(sends)
         elif sends:
             self._send(sends)

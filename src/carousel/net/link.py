@@ -56,7 +56,6 @@ class LeaderLink:
         self._outbox: wire.Outbox | None = None
         self._silent_ticks, self._heard_at = 0, 0.0
         self._resumed_at = -math.inf  # when the last long silence ended
-        self._silent_from = 0.0  # and when it began
         self._route: WorkerRoute | None = None
         self.heartbeat_ticks = self.lease_ticks / wire.HEARTBEATS_PER_LEASE
         self.may_detour = True  # through a follower, if the leader is out of reach
@@ -97,12 +96,6 @@ class LeaderLink:
     def hears_steadily(self) -> bool:
         """What ends a long silence may be old, and have waited in the socket or on the way."""
         return self.hears and self._heard_at > self._resumed_at + STEADY_S
-
-    @property
-    def delay_s(self) -> float:
-        """How long a message that has just come may have waited, if it ends a long silence."""
-        after_one = self._heard_at <= self._resumed_at + STEADY_S
-        return self._heard_at - self._silent_from if after_one else 0.0
 
     async def flush(self) -> None:
         """Return once the socket has all that was sent, or the connection is gone."""
@@ -201,7 +194,7 @@ class LeaderLink:
         async with aclosing(dialling.frames(socket)) as frames:
             async for messages in frames:
                 if (now := time.monotonic()) > self._heard_at + LONG_SILENCE_S:
-                    self._silent_from, self._resumed_at = self._heard_at, now
+                    self._resumed_at = now
                 self._silent_ticks, self._heard_at = 0, now
                 for message in messages:
                     if not self.connected:

@@ -1,6 +1,5 @@
 """What the leader has storage nodes do at a destination. docs/storage.md describes manifests."""
 
-import math
 from collections.abc import Sequence
 from typing import Literal
 
@@ -194,17 +193,42 @@ class ReadManifests(Message):
     past_replacement: bool = True  # or at least without those of a folder that this one replaced
 
 
+class DoomedPath(Row):
+    """One path that a tombstone lists."""
+
+    task: int
+    attempt: int
+    output_id: str
+    path: str  # empty for an output that has nothing to remove
+    route: str = ""
+    is_folder: bool = False
+
+
+def doomed_paths(tombstones: Sequence[Entry]) -> list[DoomedPath]:
+    """Return at least one path for each tombstone. An output's paths at one route are adjacent."""
+    found = []
+    for entry in tombstones:
+        output = entry.task_id, entry.attempt, entry.output_id
+        found += [
+            DoomedPath(*output, it.path, it.route, isinstance(it, ListedFolder))
+            for it in sorted(entry.listed, key=lambda it: it.route)
+        ] or [DoomedPath(*output, "")]
+    return found
+
+
 class RemoveFiles(Message):
-    """Remove the files of these tombstones. Only a path with its output's id is ever removed."""
+    """Remove the first few of these paths. Only a path with its output's id is ever removed.
+
+    No other output gets such a path, so the order is safe however late it is carried out.
+    """
 
     token: int
     url: str
     mark: str
-    entries: list[Entry]
+    paths: list[DoomedPath]
     routes: list[Target] = []
     mounts: list[str] = []  # as in OpenDestination
     on_tape: bool = False  # the site can say what it has archived
-    within_s: float = math.inf  # then it lapses, since the leader looks again and may spare them
 
 
 class FindOutputs(Message):
@@ -220,7 +244,29 @@ class FindOutputs(Message):
     past_errors: bool = False  # a file that fails counts as missing, if its place is sound
 
 
-Order = DeliverOutputs | OpenDestination | WriteManifest | ReadManifests | RemoveFiles | FindOutputs
+class ReadBackOutputs(Message):
+    """Store the first few of these outputs on this node again, from their delivered files."""
+
+    token: int
+    url: str
+    mark: str
+    parcels: list[Parcel]
+    sha256s: list[bytes]  # of each whole output
+    on_tape: bool = False  # a file that is offline is recalled
+    routes: list[Target] = []
+    mounts: list[str] = []  # as in OpenDestination
+    past_errors: bool = False  # as in FindOutputs
+
+
+Order = (
+    DeliverOutputs
+    | OpenDestination
+    | WriteManifest
+    | ReadManifests
+    | RemoveFiles
+    | FindOutputs
+    | ReadBackOutputs
+)
 
 
 class OrderDone(Message):
@@ -239,4 +285,7 @@ class OrderDone(Message):
     latest: int = 0  # the number of the folder's last manifest, read or not
     lost: list[int] = []  # the numbers of manifests that an operator has declared lost
     replaced: str = ""  # with an outage: the URL of a folder that its operator has replaced
-    found: list[bool] = []  # for FindOutputs: of its first outputs, and of at least one
+    # For FindOutputs and ReadBackOutputs: of the order's first outputs, and of at least one.
+    found: list[bool] = []
+    recalling: list[int] = []  # attempts that were not read back, since they are being recalled
+    removed: int = 0  # for RemoveFiles: how many of its first paths, and at least one

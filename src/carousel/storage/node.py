@@ -22,7 +22,7 @@ from carousel.net.link import LeaderLink
 from carousel.protocol import listing
 from carousel.protocol import storage as m
 from carousel.protocol.base import Message
-from carousel.protocol.delivery import Order, RemoveFiles
+from carousel.protocol.delivery import Order
 from carousel.protocol.room import SyncCopies, TakeCopy
 from carousel.protocol.worker import Input
 from carousel.storage import in_use, port_demux, probe, salvage, scrub, server
@@ -247,8 +247,6 @@ class StorageNode:
             case m.CopyOutputs():
                 self._answer(lambda: self._copy_all(message))
             case _ if isinstance(message, Order):
-                if isinstance(message, RemoveFiles):
-                    message.within_s -= self._link.delay_s
                 wanted = partial(self._order_holds, self._link.connection)
                 self._answer(partial(self._exporter.carry_out, message, wanted))
 

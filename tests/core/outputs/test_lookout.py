@@ -20,7 +20,7 @@ from carousel.protocol.commands import (
 )
 from carousel.protocol.worker import OutputFile
 from tests.support.deliveries import OWN, URL, Moving, destroy_holders
-from tests.support.expected_failures import known, need
+from tests.support.expected_failures import known
 from tests.support.places import Place
 
 FOLDER, BLESSED = "/out", "new-replaces-old"
@@ -490,7 +490,7 @@ def test_a_delete_looks_for_a_superseded_output_until_it_has_a_successor():
 
 @pytest.mark.parametrize("held_up", [m.RemoveFiles, m.WriteManifest])
 @pytest.mark.parametrize("lost", [0, 1, 4])
-def test_a_removal_that_comes_late_has_the_successors_seen_again(held_up, lost):
+def test_a_removal_that_comes_late_leaves_each_task_its_successor(held_up, lost):
     def carry_out(order):
         if isinstance(order, m.RemoveFiles):
             return m.OrderDone(order.token, "Read-only file system")
@@ -510,13 +510,12 @@ def test_a_removal_that_comes_late_has_the_successors_seen_again(held_up, lost):
         site.engine.outputs.deliveries.answered(site.carry_out(order))
     site.wait(200)
     row = site.status("reco")
-    assert (len(old & set(place.files)), row.collects_stopped, row.uncollected) == (lost, lost, 0)
+    assert (len(old & set(place.files)), row.collects_stopped, row.uncollected) == (0, 0, 0)
     assert len({path.split("/")[0] for path in place.files}) == 4
     assert not site.engine.outputs.deliveries.alarms()
     (manifests,) = place.manifests.values()
     assert sum(it.event == "collected" for its in manifests.values() for it in its) == 4
-    site.collect(unreplaced=True)
-    assert not old & set(place.files)
+    assert set(place.files.values()) == site.winners()
 
 
 def test_a_first_version_does_not_pass_for_a_third_that_has_a_plain_path_of_its_own():
@@ -621,15 +620,6 @@ def test_a_file_that_fails_holds_up_no_other_drop_once_other_nodes_have_tried():
     assert len(site.places[URL].files) == 4
 
 
-def test_a_removal_lapses_when_the_leader_stops_waiting_for_it():
-    site = Moving(path=OWN)
-    site.redo("reco", range(4))
-    site.settle()
-    site.holds = lambda order: isinstance(order, m.RemoveFiles)
-    site.collect()
-    assert [it.within_s for it in site.orders_of("RemoveFiles")] == [10, 20, 40, 80]
-
-
 def test_a_delete_looks_for_outputs_that_a_step_may_read_before_it_is_carried_out():
     site = site_with_a_folder()
     site.head("calib", destination=Destination(url=FOLDER))
@@ -701,58 +691,3 @@ def test_nothing_advises_a_running_intermediate_campaign_to_do_without_a_destina
     (alarm,) = site.engine.outputs.deliveries.alarms()
     assert ("--no-destination" in alarm.commands[-1]) != running
     assert ("from now on go" in site.amend("calib", remove=True).message) == running
-
-
-@known("journal/bugs/closed-successor-stalls-collect.md")
-def test_one_successor_that_cannot_be_read_holds_up_no_other_removal():
-    def carry_out(order):
-        strict = isinstance(order, m.FindOutputs) and not order.past_errors
-        if strict and "t3" in [it.task for it in order.parcels]:
-            return m.OrderDone(order.token, "Permission denied")
-        return Moving.carry_out(site, order)
-
-    site = Moving(path=OWN)
-    site.redo("reco", range(4))
-    site.settle()
-    site.carry_out = carry_out
-    site.collect()
-    site.wait(1_000)
-    assert len(site.places[URL].files) <= 5
-
-
-@known("journal/bugs/slow-removal-never-ends.md")
-def test_a_collect_ends_at_a_store_that_takes_long_over_each_file():
-    def carry_out(order):
-        removes = isinstance(order, m.RemoveFiles)
-        if removes and 10 * sum(it.weight for it in order.entries) > order.within_s:
-            return m.OrderDone(0)
-        return Moving.carry_out(site, order)
-
-    site = Slow(path=OWN)
-    site.settle()
-    site.redo("calib", [0])
-    site.settle()
-    site.carry_out = carry_out
-    site.collect("calib")
-    site.wait(10_000)
-    assert not site.status("calib").uncollected
-
-
-@known("journal/bugs/collect-says-removed-outputs-stay.md")
-def test_a_collect_counts_as_stopped_only_the_outputs_whose_files_stay():
-    def carry_out(order):
-        if not isinstance(order, m.RemoveFiles):
-            return Moving.carry_out(site, order)
-        for path in sorted(place.files.keys() - old) + sorted(old)[:1]:
-            place.files.pop(path, None)
-        return m.OrderDone(order.token, "it took too long")
-
-    site = Moving(path=OWN, drop=True)
-    old = set((place := site.places[URL]).files)
-    site.redo("reco", range(4))
-    site.settle()
-    site.carry_out = carry_out
-    site.command(Collect(campaign="reco"))
-    site.wait(1_000)
-    need(len(place.files) == 3)
-    assert site.status("reco").collects_stopped == 3

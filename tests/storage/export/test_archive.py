@@ -11,11 +11,12 @@ from yarl import URL
 from carousel.client import Client
 from carousel.core.outputs import parcels
 from carousel.protocol import delivery as m
+from carousel.protocol.storage import CollectOutputs
 from carousel.storage.export import archive
 from carousel.storage.export.dav import Dav
 from tests.support.clusters import Shell, write_files
 from tests.support.expected_failures import known, need
-from tests.support.exports import SMALL, find, packed, parcel, standing, tree
+from tests.support.exports import SMALL, find, packed, parcel, read_back, standing, stored, tree
 from tests.support.exports import rig as rig
 from tests.support.sites import eventually
 from tests.support.xrootd_server import CHECKSUMS, needs_xrootd
@@ -154,6 +155,24 @@ def evicted(rig, grid, deliver):
     return make
 
 
+async def test_an_offline_file_is_recalled_to_be_read_back(rig, grid, url, evicted):
+    await evicted(recalls=(recalls := []))
+    rig.send(CollectOutputs([packed(1, {}).key]))
+    answer = await read_back(rig, url, {1: {"a": SMALL}}, on_tape=True)
+    assert (answer.found, answer.recalling, recalls) == ([False], [1], ["/out/1-id/a"])
+    assert not await stored(rig, [1])
+    (grid.out / "1-id/a").write_bytes(SMALL)
+    evicted.said["a"] = BOTH
+    assert (await read_back(rig, url, {1: {"a": SMALL}}, on_tape=True)).found == [True]
+    assert await stored(rig, [1])
+
+
+async def test_an_offline_file_that_the_site_will_not_recall_cannot_be_had(rig, url, evicted):
+    await evicted(refusal=403)
+    answer = await read_back(rig, url, {1: {"a": SMALL}}, on_tape=True)
+    assert (answer.found, answer.recalling, answer.outage) == ([False], [], "")
+
+
 @pytest.mark.parametrize("status", [400, 401, 403, 501])
 async def test_a_site_that_refuses_to_recall_is_taken_at_its_word(evicted, deliver, status):
     assert (await deliver(await evicted(refusal=status))).arrived
@@ -287,7 +306,7 @@ async def test_an_offline_file_is_removed_only_once_the_site_says_so(rig, grid, 
     tombstones = [parcels.entry("collected", packed(1, {"a": SMALL}, OWN), [OWN])]
 
     def order(token):
-        return m.RemoveFiles(token, url, "", tombstones, on_tape=True)
+        return m.RemoveFiles(token, url, "", m.doomed_paths(tombstones), on_tape=True)
 
     said["a"] = {"locality": "TAPE"}
     for _ in range(2):

@@ -139,7 +139,8 @@ async def test_trouble_that_lasts_does_not_pass_for_a_removal(rig, bucket, troub
     entries, bucket.objects = [parcels.entry("collected", its, its.templates)], {"1-id": b"old"}
     trouble_from(bucket, ("DELETE", "1-id"), 100, trouble)
     async with bucket.up():
-        assert (await rig.ask(lambda token: m.RemoveFiles(token, URL, "", entries))).outage
+        doomed = m.doomed_paths(entries)
+        assert (await rig.ask(lambda token: m.RemoveFiles(token, URL, "", doomed))).outage
 
 
 @pytest.mark.parametrize("refusal", [web.HTTPServiceUnavailable, web.HTTPTooManyRequests])
@@ -170,7 +171,7 @@ async def test_a_store_that_honours_conditions_needs_no_right_to_list_uploads(
 async def remove(rig, *names):
     files = [m.ListedFile(name, f"1-id/{name}", 1, "") for name in names]
     tombstones = [m.Entry("collected", "1-id", "reco", "task", 1, 1, 1, files)]
-    return await rig.ask(lambda token: m.RemoveFiles(token, URL, "", tombstones))
+    return await rig.ask(lambda token: m.RemoveFiles(token, URL, "", m.doomed_paths(tombstones)))
 
 
 async def test_a_name_that_no_object_can_have_holds_up_no_collect(rig, bucket):

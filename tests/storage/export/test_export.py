@@ -230,8 +230,8 @@ async def test_only_a_path_with_its_outputs_id_is_removed(rig, bucket, tmp_path,
     plain = await parcel(rig, 2, {"y": b"2"})
 
     async def remove(its: m.Parcel) -> str:
-        entries = [parcels.entry("collected", its, its.templates)]
-        return (await rig.ask(lambda token: m.RemoveFiles(token, url, "", entries))).outage
+        doomed = m.doomed_paths([parcels.entry("collected", its, its.templates)])
+        return (await rig.ask(lambda token: m.RemoveFiles(token, url, "", doomed))).outage
 
     async with bucket.up():
         await deliver(rig, url, own, plain)

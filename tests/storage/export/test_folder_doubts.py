@@ -11,8 +11,7 @@ from carousel.errors import BadInput
 from carousel.protocol import delivery as m
 from carousel.protocol import destination
 from carousel.protocol.worker import Tree
-from carousel.storage import export
-from carousel.storage.export import folder
+from carousel.storage.export import delivered, folder, job
 from tests.support.expected_failures import known, need
 from tests.support.exports import SMALL, arrived, deliver, find, packed, parcel, tree
 from tests.support.exports import rig as rig
@@ -171,19 +170,20 @@ async def test_a_file_in_a_bare_mount_point_is_not_seen(rig, tmp_path):
     assert "nothing mounted" in answer.outage and not answer.found
 
 
-@pytest.mark.parametrize(("each_s", "left"), [(4, 0), (6, 1), (11, 2)])
-async def test_a_removal_lapses_at_its_time_limit(rig, tmp_path, monkeypatch, each_s, left):
+@pytest.mark.parametrize(("each_s", "left"), [(1, 0), (2, 1), (1_000, 2)])
+async def test_a_slow_removal_says_how_far_it_got(rig, tmp_path, monkeypatch, each_s, left):
     def remove(*given, then=folder.Folder.remove):
         then(*given)
         clock[0] += each_s
 
     its = await parcel(rig, 1, dict.fromkeys("abc", SMALL), "{output_id}/{file}")
     await deliver(rig, out := tmp_path / "out", its)
-    entries, clock = [parcels.entry("collected", its, its.templates)], [0.0]
-    monkeypatch.setattr(export, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    doomed, clock = m.doomed_paths([parcels.entry("collected", its, its.templates)]), [0.0]
+    for module in (delivered, job):
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: clock[0]))
     monkeypatch.setattr(folder.Folder, "remove", remove)
-    answer = await rig.ask(lambda token: m.RemoveFiles(token, str(out), "", entries, within_s=10))
-    assert len(tree(out)) == left and ("lapsed" in answer.outage) == bool(left)
+    answer = await rig.ask(lambda token: m.RemoveFiles(token, str(out), "", doomed))
+    assert (len(tree(out)), answer.removed, answer.outage) == (left, 3 - left, "")
 
 
 @pytest.mark.parametrize("code", [errno.EACCES, errno.EIO])
@@ -200,18 +200,3 @@ async def test_one_folder_that_fails_keeps_no_other_from_being_seen(
     monkeypatch.setattr(Path, "lstat", lstat)
     assert "it fails" in (await find(rig, out, *its)).outage  # another node may see it
     assert (await find(rig, out, *its, past_errors=True)).found == [False, True]
-
-
-@known("journal/bugs/late-removal-after-collect-has-spared.md")
-async def test_a_request_that_hangs_past_its_order_removes_nothing(rig, tmp_path, monkeypatch):
-    def remove(*given, then=folder.Folder.remove):
-        clock[0] += 11
-        then(*given)
-
-    its = await parcel(rig, 1, {"a": SMALL}, "{output_id}/{file}")
-    need(arrived(await deliver(rig, out := tmp_path / "out", its)))
-    entries, clock = [parcels.entry("collected", its, its.templates)], [0.0]
-    monkeypatch.setattr(export, "time", SimpleNamespace(monotonic=lambda: clock[0]))
-    monkeypatch.setattr(folder.Folder, "remove", remove)
-    await rig.ask(lambda token: m.RemoveFiles(token, str(out), "", entries, within_s=10))
-    assert tree(out)

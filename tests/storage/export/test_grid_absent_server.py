@@ -21,10 +21,10 @@ async def remove(rig, grid):
     url = grid.add_endpoint(rig.site.folder, port)
     its = await parcel(rig, 1, {"a": SMALL}, "{output_id}/{file}")
     need(arrived(await rig.ask(lambda token: m.DeliverOutputs(token, url, "", [its]))) == [1])
-    tombstones = [parcels.entry("collected", its, its.templates)]
+    doomed = m.doomed_paths([parcels.entry("collected", its, its.templates)])
 
     async def call():
-        return (await rig.ask(lambda token: m.RemoveFiles(token, url, "", tombstones))).outage
+        return (await rig.ask(lambda token: m.RemoveFiles(token, url, "", doomed))).outage
 
     return call
 

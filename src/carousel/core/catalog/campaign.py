@@ -15,6 +15,7 @@ from carousel.core.catalog.records import (
     Failure,
     InputsResized,
     Phase,
+    RemovalDecided,
     StepRedone,
     TaskFlag,
     TaskState,
@@ -33,6 +34,7 @@ from carousel.protocol.storage import ROW_BYTES
 NO_NODE = -1
 PAGE_SHIFT = 20  # a checkpoint writes only those pages of 2**20 tasks that have changed
 LAST_CLAIMING = int(TaskState.UNREADABLE)
+_NO_TASKS = unpack(b"")
 
 
 class FailureGroup(msgspec.Struct):
@@ -48,6 +50,13 @@ class Decision(msgspec.Struct):
     at: float
     what: str
     campaign_wide: bool = True  # the others do not say which tasks they concern
+
+
+class Hold(msgspec.Struct):
+    """One batch of a `collect`: the successors that the nodes keep, and what is to be removed."""
+
+    successors: dict[int, bytes] = {}  # sorted tasks, by campaign
+    removal: RemovalDecided | None = None  # with only the paths whose removal is unanswered
 
 
 class Facts(msgspec.Struct, weakref=True):
@@ -119,6 +128,7 @@ class Facts(msgspec.Struct, weakref=True):
     spared_floor: int = 0
     collects_stopped: int = 0  # listed outputs whose removal was called off, in all
     collects_unreplaced: bool = False  # as in the latest CollectGiven
+    holds: dict[int, Hold] = {}  # of a root: those of its family, by id
 
 
 class Campaign:
@@ -349,6 +359,18 @@ class Campaign:
         place = self.revisions.index(revision)
         ran = (floors[place] <= self.attempt) & (self.attempt < floors[place + 1])
         return np.asarray(ran & (self.state == TaskState.COMMITTED))
+
+    def held(self) -> NDArray[np.int32]:
+        """Return the sorted tasks whose outputs the nodes keep for a `collect`."""
+        if self.sealed or not (holds := self.root.facts.holds):
+            return _NO_TASKS
+        return np.unique(unpack(b"".join(it.successors.get(self.id, b"") for it in holds.values())))
+
+    def being_removed(self) -> list[int]:
+        """Return the tasks whose files leave a destination, whatever is decided from now on."""
+        removals = (it.removal for it in self.root.facts.holds.values())
+        own = (it for it in removals if it and it.campaign == self.id and it.whole)
+        return [path.task for it in own for path in it.paths]
 
     def undropped(self, tasks: NDArray[Any]) -> NDArray[np.bool_]:
         """Which of these have had their output's drop taken back."""

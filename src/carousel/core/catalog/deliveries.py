@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from carousel.core.catalog import history
+from carousel.core.catalog import history, holds
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import NO_NODE, Campaign, Decision
 from carousel.core.catalog.records import TaskFlag
@@ -59,7 +59,11 @@ def _unflagged(campaign: Campaign, record: r.OutputsUnflagged) -> None:
     if record.flags & TaskFlag.DOOMED:
         here = has(TaskFlag.LISTED) | has(TaskFlag.ONCE_DELIVERED) & ~has(TaskFlag.DELIVERED)
         stopped = here & has(TaskFlag.DOOMED) & ~has(TaskFlag.COLLECTED)
+        stopped &= ~np.isin(tasks, campaign.being_removed())
         campaign.facts.collects_stopped += int(np.count_nonzero(stopped))
+    if record.flags & TaskFlag.DELETED:
+        valid = campaign.state[tasks] == r.TaskState.COMMITTED
+        campaign.facts.deleted -= int(np.count_nonzero(valid & has(TaskFlag.DELETED)))
     _unflag(campaign, tasks, record.flags)
 
 
@@ -142,6 +146,10 @@ APPLIERS: dict[type, Callable[[Campaign, Any], None]] = {
     r.DeliveriesUndone: _deliveries_undone,
     r.DropsUndone: _drops_undone,
     r.CollectGiven: _collect_given,
+    r.SuccessorsHeld: holds.hold,
+    r.SuccessorsReleased: holds.release,
+    r.RemovalDecided: holds.decide,
+    r.PathsRemoved: holds.note_removed,
     r.FolderMarked: _folder_marked,
     r.RouteMarked: _route_marked,
     r.FolderReplaced: _folder_replaced,

@@ -45,6 +45,7 @@ def tasks_of(record: r.Record) -> list[tuple[int, NDArray[np.int32]]]:
         | r.OutputsDeleted
         | r.DeliveriesUndone
         | r.DropsUndone
+        | r.SuccessorsHeld
         | r.AttemptsVoided,
     ):
         return [(record.campaign, r.unpack(record.tasks))]

@@ -1,15 +1,15 @@
 """Tells the manifests what became of a campaign's outputs, and removes those that are collected.
 
-It takes one batch at a time: it looks the outputs up, has their successors seen, posts their
-entries, and only once their tombstones are at the destination orders the removal of any files.
-Each such order, and each repeat of one, comes straight after a look of its own for the successors.
+It takes one batch at a time: it looks the outputs up, has their successors held, and posts their
+entries. Only once their tombstones are at the destination does it decide the removal of any files.
+The batch's `Hold` carries that decision out.
 
 A path with `{dataset}` may have changed since its delivery. For those, each `collect` begins with a
 pass over the manifests, which removes the files that they list at any other path. A campaign that
 has come back to a place makes such a pass too, to learn which of its outputs are there.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from itertools import compress
 
@@ -24,7 +24,7 @@ from carousel.core.catalog.succession import unvouched
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs import parcels
-from carousel.core.outputs.heirs import HeirSearch
+from carousel.core.outputs.holds import Hold, Holds
 from carousel.core.outputs.listings import record_listed
 from carousel.core.outputs.needs import PAGE_TASKS, Tasks, pages
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
@@ -47,10 +47,8 @@ from carousel.protocol.delivery import (
     OutputsDelivered,
     Parcel,
     ReadManifests,
-    RemoveFiles,
 )
 
-REMOVED_FILES = 1_000  # an order ends with the output that passes this
 # A `collect` begins with a batch whose tombstones fit a full folder's reserve. Each makes room
 # for one that is twice as large. One that meets an outage shrinks.
 FIRST_FILES, SHRINKAGE = 16, 16
@@ -63,6 +61,7 @@ class Clerk:
         listeners: Listeners,
         campaign: Campaign,
         outlet: Outlet,
+        holds: Holds,
         stir: Callable[["Clerk"], None],
     ) -> None:
         self._context, self._campaign, self._outlet = context, campaign, outlet
@@ -77,19 +76,19 @@ class Clerk:
         self._cursor: int | None = None  # the next task to look at
         self._busy = self._closed = False
         self._is_cramped = False  # the last posting failed, maybe for lack of room
-        self._tombstones: list[Entry] = []  # at the destination, while their files may still be
+        self._moved: list[Entry] = []  # tombstones for files at former paths, yet to be posted
         self._passed_at: int | None = None  # the inventory's edition when the last pass began
         self._pass: int | None = None  # the manifest that the present pass has come to
         self._past_gaps = False  # that pass only learns what is there
-        self._of_the_pass = False  # whether the tombstones are
-        self._heirs: HeirSearch | None = None  # for which the batch waits
+        self._all_holds = holds
+        self._hold: Hold | None = None  # of the batch, until its removal is decided
         self.ledger_trouble = ""
         self.look_again()
 
     @property
     def outage(self) -> str:
-        of_heirs = self._heirs.outage if self._heirs else ""
-        return self.runner.outage or self.ledger_trouble or of_heirs
+        hold = self._hold or self._all_holds.removing(self._campaign)
+        return self.runner.outage or self.ledger_trouble or (hold.outage if hold else "")
 
     def changed(self, record: r.Record) -> None:
         """Look again if the manifests may have to hear of this record."""
@@ -105,18 +104,19 @@ class Clerk:
 
     def close(self) -> None:
         self._closed = True
+        self._hand_over()
 
     @property
     def idle(self) -> bool:
         return (
             self.runner.free
-            and not (self._busy or self._tombstones or self._sought)
+            and not (self._busy or self._moved or self._sought)
             and self._pass is None
         )
 
     def left(self, only: TaskFlag | None = None) -> int:
         """Count the outputs that it has yet to see to, or `only` those with this flag."""
-        at_work = self._cursor is not None or self._busy or self._tombstones
+        at_work = self._cursor is not None or self._busy or self._moved
         if not (at_work and self._awaited and self._active):
             return 0
         campaign = self._campaign
@@ -137,12 +137,11 @@ class Clerk:
         return (self._awaited or self._replaced) and not (self._closed or unvouched(self._campaign))
 
     def advance(self) -> None:
-        if self._busy or not self._active:
+        if self._busy or not self._active or self._all_holds.removing(self._campaign):
             return
-        if self._tombstones:
-            if self.runner.free:
-                self._busy = True
-                self._spare_last_versions(_one_removal(self._tombstones), self._remove)
+        if self._moved:
+            self._busy = True
+            self._hold_successors(self._moved, self._post_for_the_pass)
         elif self._pass is not None:
             if self.runner.free:
                 where = self._outlet.url, self._outlet.mark, self._campaign.root.manifest_folder
@@ -163,6 +162,8 @@ class Clerk:
         campaign, page = self._campaign, slice(start, start + PAGE_TASKS)
         if not len(found := np.flatnonzero(untold(campaign, page)) + start):
             self._cursor = page.stop if page.stop < campaign.tasks.count else None
+            if self._cursor is None:
+                self._hand_over()
             self._stir()
         elif self._outlet.get_ready(campaign):
             self._cursor, self._busy = int(found[0]), True
@@ -196,29 +197,43 @@ class Clerk:
             self._sought = [replace(it, templates=self._early, detour="") for it in sought]
             self._rested()
         else:
-            self._spare_last_versions(entries, self._post)
+            self._hold_successors(entries, self._post)
 
-    def _spare_last_versions(
-        self, entries: list[Entry], then: Callable[[list[Entry]], None]
-    ) -> None:
-        """Call off the tombstones whose successors are not seen, and go on with the rest."""
+    def _hold_successors(self, entries: list[Entry], then: Callable[[list[Entry]], None]) -> None:
+        """Go on with the entries that need no successor, or whose successors are held. An output
+        whose successor cannot be had stays. Any others wait for the next batch.
+        """
 
-        def spare(tasks: Tasks) -> None:
-            lasts, self._heirs = set(tasks.tolist()), None
-            spared = {it.task_id: it for it in entries if it.task_id in lasts}
-            self._record(r.OutputsUnflagged, TaskFlag.DOOMED, [*spared.values()], "collected")
-            self._tombstones = [it for it in self._tombstones if it.task_id not in lasts]
-            if rest := [it for it in entries if it.task_id not in lasts]:
+        def held(safe: Tasks, lasts: Tasks) -> None:
+            if len(lasts):
+                change = campaign.id, r.pack(lasts), TaskFlag.DOOMED
+                self._context.record(r.OutputsUnflagged(self._context.now, *change))
+            unsafe = set(np.setdiff1d(rows, safe).tolist())
+            later = unsafe.difference(lasts.tolist())
+            self._moved = [it for it in self._moved if it.task_id in later]
+            if rest := [it for it in entries if it.task_id not in unsafe]:
                 then(rest)
             else:
                 self._batch_files = min(2 * self._batch_files, MANIFEST_FILES)
+                self._hand_over()
                 self._rested()
 
-        rows = np.array([it.task_id for it in filter(_is_tombstone, entries)], np.int64)
-        self._heirs = HeirSearch(
-            self._context, self._campaign, rows, lambda: not self._closed, spare
-        )
-        self._heirs.advance()
+        campaign, doomed = self._campaign, [it.task_id for it in filter(_is_tombstone, entries)]
+        if doomed and not self._hold:
+            self._hold = self._all_holds.begin(campaign.root)
+        rows = np.unique(np.array(doomed, np.int64))
+        if self._hold and len(rows) and not campaign.facts.collects_unreplaced:
+            self._hold.secure(campaign, rows, held)
+        else:
+            held(rows, rows[:0])
+
+    def _hand_over(self, tombstones: Sequence[Entry] = (), whole: bool = False) -> None:
+        """Decide the removal of these tombstones' files, and leave the rest to the hold."""
+        hold, self._hold = self._hold, None
+        if hold and tombstones:
+            hold.decide(self._campaign, tombstones, whole)
+        if hold:
+            hold.finish()
 
     def _post(self, entries: list[Entry]) -> None:
         if self._is_cramped and _is_long_tombstone(first := entries[0]):
@@ -262,9 +277,8 @@ class Clerk:
         removed = [it for it in known if int(campaign.flags[it.task_id]) & TaskFlag.COLLECTED]
         self._record(r.OutputsUnflagged, TaskFlag.LISTED, removed, "collected")
         due = to_collect(campaign, rows) & untold(campaign, rows)
-        if moved := parcels.moved(self._context.catalog, campaign, list(compress(own, due))):
-            self._busy, tombstones = True, [parcels.tombstone(campaign, it) for it in moved]
-            self._spare_last_versions(tombstones, self._post_for_the_pass)
+        moved = parcels.moved(self._context.catalog, campaign, list(compress(own, due)))
+        self._moved = [parcels.tombstone(campaign, it) for it in moved]
 
     def _post_for_the_pass(self, tombstones: list[Entry]) -> None:
         self._outlet.post(
@@ -278,7 +292,8 @@ class Clerk:
 
     def _posted_for_the_pass(self, tombstones: list[Entry]) -> None:
         self._rested()
-        self._tombstones, self._of_the_pass = list(tombstones), True
+        if tombstones:
+            self._hand_over(tombstones)
 
     def _rested(self) -> None:
         self._busy = False
@@ -312,23 +327,8 @@ class Clerk:
         if not self._closed:
             record_listed(self._context, self._campaign, entries)
         self._record(r.OutputsFlagged, TaskFlag.RETRACTED, entries, "superseded", "collected")
-        self._tombstones, self._of_the_pass = list(filter(_is_tombstone, entries)), False
-
-    def _remove(self, some: list[Entry]) -> None:
-        outlet, there = self._outlet, self._campaign.destinations[-1]
-        how = outlet.routes(there), self._context.catalog.site.mounts, there.until == "on_tape"
-        self._rested()
-        self.runner.send(
-            lambda token: RemoveFiles(
-                token, outlet.url, outlet.mark, some, *how, self.runner.limit_s
-            ),
-            lambda _: self._removed(some),
-        )
-
-    def _removed(self, tombstones: list[Entry]) -> None:
-        del self._tombstones[: len(tombstones)]
-        if not self._of_the_pass:
-            self._record(r.OutputsFlagged, TaskFlag.COLLECTED, tombstones, "collected")
+        if entries:  # or else the hold serves the next try, which spares a second read-back
+            self._hand_over(list(filter(_is_tombstone, entries)), whole=True)
 
     def _record(
         self,
@@ -346,12 +346,6 @@ def _one_order(sought: list[Parcel]) -> list[Parcel]:
     """Give as many of the first as one order may read."""
     sizes = np.cumsum([sum(file.size for file in it.files) for it in sought[:MAX_ORDER_OUTPUTS]])
     return sought[: 1 + int(np.count_nonzero(sizes[:-1] < MAX_ORDER_BYTES))]
-
-
-def _one_removal(tombstones: list[Entry]) -> list[Entry]:
-    """Give as many of the first as one order can remove within its time limit."""
-    files = np.cumsum([it.weight for it in tombstones[:MAX_ORDER_OUTPUTS]])
-    return tombstones[: 1 + int(np.count_nonzero(files[:-1] < REMOVED_FILES))]
 
 
 def _is_tombstone(entry: Entry) -> bool:

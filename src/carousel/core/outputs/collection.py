@@ -1,5 +1,7 @@
 """`collect`: the owner's word that superseded outputs are to leave the destination."""
 
+from itertools import product
+
 import numpy as np
 
 from carousel.core.catalog import records as r
@@ -18,6 +20,7 @@ from carousel.core.outputs import parcels
 from carousel.core.outputs.deletion import scope
 from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import Mask, elsewhere, flagged, has_returned, to_collect, untold
+from carousel.core.outputs.redirect import is_at_present_places
 from carousel.errors import Conflict
 from carousel.protocol.commands import Collect
 from carousel.protocol.location import place_of
@@ -70,6 +73,9 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
     if unlisted_members := [it for it in members if _has_no_manifests(it)]:
         records += [r.OutputsFlagged(now, it.id, b"", TaskFlag.DOOMED) for it in unlisted_members]
         words += "; its destination gets the manifests that it lacks"
+    if command.unreplaced and (ends := _end_of_holds(now, campaign)):
+        records += ends
+        words += "; no removal goes on at a former place, and no superseded output is held any more"
     kept = {
         "of them also have files at an earlier path with no {output_id}, which stay": partly,
         "stay until their successors are delivered, unless you add --unreplaced": waiting,
@@ -77,6 +83,21 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
         "stay where they went before this destination had manifests of them": away,
     }
     return words + "".join(f"; {n:,} {why}" for why, n in kept.items() if n), records, total
+
+
+def _end_of_holds(now: float, campaign: Campaign) -> list[r.Record]:
+    """Return the records that end the two waits which may never end by themselves: for a place
+    that was left, and for the successor of a held output.
+    """
+    records: list[r.Record] = []
+    for (number, hold), member in product(campaign.root.facts.holds.items(), scope(campaign)):
+        if not (removal := hold.removal):
+            held = r.unpack(hold.successors.get(member.id, b""))
+            if tasks := r.pack(held[member.state[held] == TaskState.SUPERSEDED]):
+                records.append(r.SuccessorsReleased(now, member.id, number, tasks))
+        elif removal.campaign == member.id and not is_at_present_places(member, removal):
+            records.append(r.PathsRemoved(now, member.id, number, len(removal.paths)))
+    return records
 
 
 def _has_lost_only_manifests(member: Campaign) -> bool:

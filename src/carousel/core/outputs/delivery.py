@@ -7,10 +7,12 @@ derived from the catalog, so a new leader needs nothing from the old one.
 Each campaign with a destination has a `Courier`, for its files, and a `Clerk`, for what becomes of
 them later. Both write to the manifests through the `Outlet` of the campaign's family there.
 A `Lookout` looks for its files before anything is removed on the strength of their delivery.
+A `ReadBack` fetches dropped outputs for the `Holds` of a `collect`.
 """
 
 import shlex
 from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 
 from carousel.core.catalog import mentions
 from carousel.core.catalog import records as r
@@ -21,14 +23,17 @@ from carousel.core.context import Context, Heard
 from carousel.core.outputs import replacement
 from carousel.core.outputs.clerk import Clerk
 from carousel.core.outputs.courier import COLLECTED, Courier
+from carousel.core.outputs.holds import Holds
 from carousel.core.outputs.lookout import Lookout
 from carousel.core.outputs.needs import Need, Needs, Tasks
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet
+from carousel.core.outputs.read_back import ReadBack
 from carousel.core.outputs.readings import Reading
 from carousel.core.outputs.redirect import may_make_intermediates
 from carousel.core.outputs.reserves import Reserves
 from carousel.core.outputs.room import UNDELIVERED_FRACTION, fills_its_part
+from carousel.core.outputs.two_copies import Ask, TwoCopies
 from carousel.core.peers.node import LiveNode
 from carousel.errors import BadInput
 from carousel.protocol.alarms import Alarm
@@ -45,11 +50,12 @@ _Part = Courier | Clerk | Lookout | Outlet | Reading
 
 
 class Deliveries:
-    def __init__(self, context: Context, needs: Needs) -> None:
+    def __init__(self, context: Context, needs: Needs, ask: Ask) -> None:
         self._context, self._needs = context, needs
         self._couriers: dict[int, Courier] = {}  # these three by campaign
         self._clerks: dict[int, Clerk] = {}
         self._lookouts: dict[int, Lookout] = {}
+        self._read_backs: dict[int, ReadBack] = {}  # likewise, from the first that is needed
         self._outlets: dict[tuple[int, str], Outlet] = {}  # by root and place
         self._readings: list[Reading] = []
         self._listeners: Listeners = {}
@@ -64,6 +70,8 @@ class Deliveries:
         self._unknown_mounts = {c.place for c in used if not c.root.facts.mount_known}
         self._unknown_mounts -= {c.place for c in used if c.root.facts.mount_known}
         self._unknown_mounts -= {place for place, _ in catalog.sealing.folders}
+        copies = partial(TwoCopies, context, needs, ask, self._read_back)
+        self._holds = Holds(context, self._listeners, copies, self._outlet)
         for campaign in catalog.unsealed():
             self._open(campaign)
         replacement.resume(context)
@@ -97,10 +105,12 @@ class Deliveries:
             self._clerks.pop(number).close()
             self._lookouts.pop(number).close()
             self._stir(former)
+        if read_back := self._read_backs.pop(number, None):
+            read_back.close()
         if destination := campaign.destination:
             outlet = self._outlet(campaign.root, destination.url)
             courier = Courier(context, listeners, self._needs, campaign, outlet, self._stir)
-            clerk = Clerk(context, listeners, campaign, outlet, self._stir)
+            clerk = Clerk(context, listeners, campaign, outlet, self._holds, self._stir)
             self._couriers[number], self._clerks[number] = courier, clerk
             self._lookouts[number] = Lookout(context, listeners, campaign, outlet, self._stir)
             outlet.users += [courier.stir, clerk.look_again]
@@ -123,6 +133,15 @@ class Deliveries:
         self._lookouts[campaign.id].look(tasks, then, anywhere)
         self._context.wake(self._context.now)
 
+    def _read_back(self, campaign: Campaign, tasks: Tasks, then: Heard) -> None:
+        if campaign.id not in self._read_backs:
+            outlet = self._couriers[campaign.id].outlet
+            self._read_backs[campaign.id] = ReadBack(
+                self._context, self._listeners, campaign, outlet, self._stir, self._needs
+            )
+        self._read_backs[campaign.id].look(tasks, then, anywhere=True)
+        self._context.wake(self._context.now)
+
     def applied(self, record: r.Record) -> None:
         couriers, campaigns = self._couriers, self._context.catalog.campaigns
         if isinstance(number := getattr(record, "campaign", None), int):
@@ -142,7 +161,7 @@ class Deliveries:
                     couriers[member.id].review_hold()
                     self._stir(couriers[member.id].outlet)
                     self._clerks[member.id].look_again()
-        elif isinstance(record, r.Manifested):
+        elif isinstance(record, r.Manifested | r.PathsRemoved):
             for member in campaigns[record.campaign].family:
                 if member.id in couriers:
                     self._stir(self._clerks[member.id])
@@ -166,10 +185,10 @@ class Deliveries:
         for number, clerk in list(self._clerks.items()):
             clerk.runner.gone(node)
             self._lookouts[number].runner.gone(node)
-        for outlet in self._outlets.values():
-            outlet.runner.gone(node)
-        for reading in self._readings:
-            reading.runner.gone(node)
+        parts: list[Outlet | Reading | ReadBack] = [*self._outlets.values(), *self._readings]
+        for part in (*parts, *self._read_backs.values()):
+            part.runner.gone(node)
+        self._holds.gone(node)
 
     def read(
         self, request: int, root: Campaign, since: str, take: Callable[[ManifestPage], None]
@@ -308,6 +327,8 @@ class Deliveries:
         if not (sendable := courier.owed - gone + (gone and courier.unsought())):
             untold = self._clerks[campaign.id].left()
             left = f"{count(untold, 'output')} still to list as superseded at {url}, or to collect"
+            if not untold and (unseen := self._holds.unseen(campaign)):
+                return f"{count(unseen, 'output')} still to see at {url} after a `collect`", False
             return left * bool(untold), False
         urls = " and ".join(courier.destination.urls)
         left = f"{count(sendable, 'output')} still to deliver to {urls}"
@@ -345,7 +366,9 @@ class Deliveries:
         if outage := self._outage(courier):
             message = f"deliveries of {name} to {url} fail, and are being tried again ({outage})"
             alarms.append(Alarm("delivery_failing", name, message, ways_out))
-        elif outage := self._lookouts[courier.campaign.id].outage:
+        elif outage := (
+            self._lookouts[courier.campaign.id].outage or self._holds.look_outage(courier.campaign)
+        ):
             message = (
                 f"the nodes keep what {name} has delivered, until its files are seen ({outage})"
             )

@@ -80,7 +80,7 @@ class Doubts:
             return
         if isinstance(record, r.NodeJoined):  # it may be new, and have no score
             self._counts.clear()
-        elif isinstance(record, r.OutputsMoved | r.OutputsDeleted):
+        elif isinstance(record, r.OutputsMoved | r.OutputsDeleted | r.SuccessorsReleased):
             for page in np.unique(r.unpack(record.tasks) // PAGE_TASKS).tolist():
                 self._counts.pop((record.campaign, page), None)
         elif isinstance(record, r.Committed):  # they touch every page, so none is counted again

@@ -45,7 +45,7 @@ class OutputKeeper:
         self._reconciler = Reconciler(
             context, self._needs, self._repair, self._doubts, self._spares
         )
-        self.deliveries = Deliveries(context, self._needs)
+        self.deliveries = Deliveries(context, self._needs, self.ask)
         self._losses = Losses(context, self._needs, self._repair, self._reconciler, self.deliveries)
         # A node that is no holder may have a spare of a dropped output. By campaign: when to look
         # for those at the latest, since it may never come to drop them all.
@@ -94,7 +94,7 @@ class OutputKeeper:
     def ask(
         self, node: LiveNode, token: int, question: Message, then: Callable[[Message | None], None]
     ) -> None:
-        """For the audit. `then` gets the answer, or None if the node is away."""
+        """For the audit and for holds. `then` gets the answer, or None if the node is away."""
         if node.peer is None:
             then(None)
         else:
@@ -146,13 +146,14 @@ class OutputKeeper:
             for number in {result.campaign for result in record.results}:
                 if campaigns[number].facts.finished_at is not None:
                     self._list_own(number)
-        elif isinstance(record, r.OutputsMoved | r.OutputsGone | r.DropsUndone):
+        elif isinstance(record, r.OutputsMoved | r.OutputsGone | r.DropsUndone) or (
+            isinstance(record, r.OutputsUnflagged) and record.flags & r.TaskFlag.DROPPED
+        ):
             self._needs.update(campaigns[record.campaign], r.unpack(record.tasks))
-        elif isinstance(record, r.OutputsDeleted) or (
+        elif isinstance(record, r.OutputsDeleted | r.SuccessorsReleased) or (
             isinstance(record, r.OutputsFlagged) and record.flags & r.TaskFlag.DROPPED
         ):
             self._drop(campaigns[record.campaign], r.unpack(record.tasks))
-            self._dropping[record.campaign] = record.at + self._context.durations.spare_check_s
         elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED:
             self._needs.lessen(campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.NodeJoined | r.WrittenOff | r.NodeDraining):
@@ -360,7 +361,12 @@ class OutputKeeper:
         return not (campaign.unfinished or self.deliveries.owed(campaign))
 
     def _drop(self, campaign: Campaign, tasks: Tasks) -> None:
-        """A holder that is away loses its copies when it is next listed."""
+        """Remove the copies of those of these outputs that the nodes no longer keep. A holder that
+        is away loses its copies when it is next listed.
+        """
+        if not len(tasks := tasks[~kept(campaign, tasks)]):
+            return
+        self._dropping[campaign.id] = self._context.now + self._context.durations.spare_check_s
         self._needs.lessen(campaign, tasks)
         if len(tasks) > MAX_COLLECTED_BY_NAME:
             self._list_own(campaign.id)

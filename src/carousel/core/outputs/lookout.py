@@ -1,8 +1,8 @@
 """Looks for a campaign's delivered files, before anything is removed on the strength of them.
 
-That may be weeks after their delivery: once a step has read an output, by a delete, or by a
-`collect` of its predecessor. The catalog cannot know what has become of the files since, so each
-such removal first has a node see them. See journal/seen-before-removal.md.
+That may be weeks after their delivery: once a step has read an output, by a delete, or when a
+`collect` ends its hold. The catalog cannot know what has become of the files since, so each such
+removal first has a node see them. See journal/seen-before-removal.md.
 """
 
 from collections import Counter, deque
@@ -22,7 +22,7 @@ from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.outlet import Outlet
 from carousel.protocol.commands import Destination
-from carousel.protocol.delivery import FindOutputs, OrderDone, Parcel
+from carousel.protocol.delivery import FindOutputs, OrderDone, Parcel, Target
 from carousel.protocol.worker import Tree
 
 LOOK_OUTPUTS = 2_000  # ask for no more in one look
@@ -138,13 +138,21 @@ class Lookout:
         catalog, there = self._context.catalog, self._places[-1]
         sought = parcels.as_delivered(catalog, self._campaign, commits, there.path)
         files = list(islice(self._file_by_file(sought), ORDER_FILES))
-        mark = self._outlet.mark * (there == self._present)
-        how = there.until == "on_tape", self._outlet.routes(there), catalog.site.mounts
-        past_errors = self.runner.failures >= STRICT_ORDERS and not self._round[0].anywhere
         self.runner.send(
-            lambda token: FindOutputs(token, there.url, mark, files, *how, past_errors),
+            lambda token: FindOutputs(token, there.url, self._mark, files, *self._how),
             partial(self._answered, commits, [it.key.task for it in files]),
         )
+
+    @property
+    def _mark(self) -> str:
+        return self._outlet.mark * (self._places[-1] == self._present)
+
+    @property
+    def _how(self) -> tuple[bool, list[Target], list[str], bool]:
+        """Return the last fields of an order for the place that the round has come to."""
+        there, mounts = self._places[-1], self._context.catalog.site.mounts
+        past_errors = self.runner.failures >= STRICT_ORDERS
+        return there.until == "on_tape", self._outlet.routes(there), mounts, past_errors
 
     def _file_by_file(self, sought: list[Parcel]) -> Iterator[Parcel]:
         """Give a parcel for each file that is left. A node answers for as many as it has time for,

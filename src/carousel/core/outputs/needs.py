@@ -78,8 +78,17 @@ def _tally(needs: NDArray[np.uint8]) -> NDArray[np.int64]:
 
 
 def kept(campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
-    """Which of these have an output that belongs on the storage nodes."""
+    """Which of these have an output that belongs on the storage nodes. A dropped output does so
+    while a `collect` holds it, from the moment that a node has it.
+    """
     wanted: NDArray[np.bool_] = campaign.flags[tasks] & DROPPED == 0
+    if len(held := campaign.held()):
+        held = held[(campaign.holders[held] != NO_NODE).any(axis=1)]
+        if isinstance(tasks, slice):
+            start, stop, _ = tasks.indices(campaign.tasks.count)
+            wanted[held[(start <= held) & (held < stop)] - start] = True
+        else:
+            wanted |= np.isin(tasks, held)
     return (campaign.state[tasks] >= COMMITTED) & wanted
 
 
@@ -118,6 +127,8 @@ def stretches(campaigns: Iterable[Campaign]) -> Iterator[Stretch]:
 def _end_to_end(stretch: Stretch) -> tuple[NDArray[np.int16], NDArray[np.bool_]]:
     """Return the holders of all its pages' tasks, and which of those are `kept`."""
     holders = np.concatenate([campaign.holders[page] for campaign, page in stretch])
+    if any(len(campaign.held()) for campaign, _ in stretch):
+        return holders, np.concatenate([kept(campaign, page) for campaign, page in stretch])
     states = np.concatenate([campaign.state[page] for campaign, page in stretch])
     flags = np.concatenate([campaign.flags[page] for campaign, page in stretch])
     return holders, (states >= COMMITTED) & (flags & DROPPED == 0)

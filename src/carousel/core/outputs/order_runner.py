@@ -10,7 +10,9 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
+from carousel.core.catalog.campaign import NO_NODE
 from carousel.core.context import Context
+from carousel.core.outputs.repair import SLOWEST_BYTES_PER_S
 from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.delivery import OpenDestination, Order, OrderDone, OutputsDelivered
@@ -47,16 +49,23 @@ class OrderRunner:
         self._turn = turn
         self.failures, self._resting = 0, False  # of orders, in a row
         self.limit_s = context.durations.manifest_order_s  # of the next order
+        self._more_s = 0.0  # that the present order has for its bytes
+        self.answered_by = NO_NODE  # the id of the node that gave the latest answer
 
     @property
     def free(self) -> bool:
         return not (self._under_way or self._resting)
 
-    def send(self, make: Callable[[int], Order], then: Callable[[Any], None]) -> None:
-        """`make` gets the order's token, and `then` its answer, unless it fails."""
-        context = self._context
+    def send(
+        self, make: Callable[[int], Order], then: Callable[[Any], None], stored_bytes: int = 0
+    ) -> None:
+        """`make` gets the order's token, and `then` its answer, unless it fails. An order that has
+        `stored_bytes` to store goes to a node with room, and gets time for them.
+        """
+        context, self._more_s = self._context, stored_bytes / SLOWEST_BYTES_PER_S
         nodes = [node for node in context.nodes if node.peer is not None]
         nodes = [node for node in nodes if node.up and node.presence.answers] or nodes
+        nodes = [node for node in nodes if node.writable or not stored_bytes] or nodes
         node, token = nodes[self._turn % len(nodes)] if nodes else None, context.new_id()
         if node is None:
             self._rest("")
@@ -68,7 +77,7 @@ class OrderRunner:
         self._under_way, self._listeners[it.order.token] = it, partial(self._answered, it)
         if it.node.peer is not None:
             context.send(it.node.peer, it.order)
-        context.timers.set(context.now + self.limit_s, self._overdue)
+        context.timers.set(context.now + self.limit_s + self._more_s, self._overdue)
 
     def gone(self, node: LiveNode) -> None:
         if self._under_way and self._under_way.node is node:
@@ -89,7 +98,7 @@ class OrderRunner:
             order = replace(order, mark=answer.mark, seen_by=node.facts.name)
             outage = "no second storage node is in reach to confirm the folder" * bool(seconds)
         if not outage:
-            self.outage, self.failures = "", 0
+            self.outage, self.failures, self.answered_by = "", 0, node.facts.id
             self._end()
             then(answer)
         elif seconds := [it for it in seconds if it.peer is not None and it.presence.answers]:
@@ -108,7 +117,7 @@ class OrderRunner:
 
     def _overdue(self) -> None:
         """Its answer no longer counts, so a slow destination must get more time."""
-        self._fail(f"no answer in {duration(self.limit_s)}")
+        self._fail(f"no answer in {duration(self.limit_s + self._more_s)}")
         self.limit_s = min(2 * self.limit_s, self._context.durations.longest_manifest_order_s)
 
     def _fail(self, cause: str, replaced: str = "") -> None:

@@ -53,7 +53,7 @@ def change_destination(
 ) -> tuple[str, list[r.Record]]:
     """Give the words and the records that the change comes to."""
     records: list[r.Record] = []
-    anew = left_behind = waiting = removed = spared = 0
+    anew = left_behind = waiting = removed = spared = leaving = 0
     for member, new in (after := destinations_after(campaign, change)):
         if new == member.destination:
             continue
@@ -63,7 +63,9 @@ def change_destination(
         if new is None and len(due):
             records.append(r.OutputsFlagged(now, member.id, r.pack(due), r.TaskFlag.KEPT))
         if member.destinations and not (new and _places(new) <= _places(member.destinations[-1])):
-            spared += int(np.count_nonzero(going := to_collect(member, slice(None))))
+            going, decided = to_collect(member, slice(None)), np.unique(member.being_removed())
+            spared += len(np.setdiff1d(np.flatnonzero(going), decided))
+            leaving += len(decided)
             records += _end_collection(now, member, bool(new) | going)
         if new and member.destinations and _asks_more(member.destination, new):
             flags = _settled(member)
@@ -74,6 +76,11 @@ def change_destination(
             removed += int(np.count_nonzero(_settled(member) == r.TaskFlag.DROPPED))
         records.append(r.DestinationChanged(now, member.id, new))
     stops = f"; `collect` stops, with {count(spared, 'output')} left to remove" * bool(spared)
+    if leaving:
+        stops += (
+            f"; the removal of {count(leaving, 'superseded output')} has begun and goes on, and "
+            "the nodes keep their successors until it ends"
+        )
     if change.remove:
         stay = f"; what it has not delivered stays on the nodes ({count(waiting, 'output')})"
         unkept = "; intermediate outputs that commit from now on go undelivered, once read"
@@ -126,6 +133,19 @@ def deliver_again(now: float, member: Campaign) -> list[r.Record]:
 def deliver_missing(now: float, member: Campaign, tasks: Tasks) -> list[r.Record]:
     """Give the records by which these outputs, whose files have gone, are delivered again."""
     return _owe_anew(now, member, tasks, member.destinations[-1])
+
+
+def undrop(now: float, member: Campaign, tasks: Tasks) -> list[r.Record]:
+    """Return the records by which the nodes keep these outputs again, as if never dropped."""
+    dropped = r.pack(tasks[flagged(member, tasks, r.TaskFlag.DROPPED)])
+    flags = r.TaskFlag.DROPPED | r.TaskFlag.DELETED
+    return [r.OutputsUnflagged(now, member.id, dropped, flags)] if dropped else []
+
+
+def is_at_present_places(member: Campaign, removal: r.RemovalDecided) -> bool:
+    """Tell whether the campaign still delivers to each place that the removal is for."""
+    present, its = member.destination, removal.destination
+    return bool(present and member.place == place_of(its.url) and _places(its) <= _places(present))
 
 
 def _places(destination: Destination) -> set[str]:

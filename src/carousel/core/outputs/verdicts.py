@@ -28,13 +28,14 @@ class Found:
         return np.unique(self.tasks[self.won() & kept(self.campaign, self.tasks)])
 
     def garbage(self, restored_floor: int, next_id: int) -> NDArray[np.bool_]:
-        """Those that can never win, or were delivered and dropped.
+        """Those that can never win, or were delivered and dropped, and that no `collect` holds.
 
         An attempt from `next_id` on is a later leader's, and this one knows nothing of its task.
         One from before a restore may have won in the part of the log that was lost.
         """
         judged = (restored_floor <= self.attempts) & (self.attempts < next_id)
-        return np.where(self.won(), ~kept(self.campaign, self.tasks), judged & ~self.may_win())
+        wanted = kept(self.campaign, self.tasks) | np.isin(self.tasks, self.campaign.held())
+        return np.where(self.won(), ~wanted, judged & ~self.may_win())
 
     def may_win(self) -> NDArray[np.bool_]:
         """`Campaign.can_win`, for many."""

@@ -97,6 +97,8 @@ class Production:
                     self._committed(self._campaigns[number], results)
         elif isinstance(record, r.OutputsFlagged):
             self._flagged(self._campaigns[record.campaign], record)
+        elif isinstance(record, r.OutputsUnflagged) and record.flags & TaskFlag.DROPPED:
+            self._changed(self._campaigns[record.campaign], record)
         elif isinstance(record, r.OutputsMoved):
             self._moved(self._campaigns[record.campaign], r.unpack(record.tasks))
         elif isinstance(record, r.TasksFormed):

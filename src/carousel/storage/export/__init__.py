@@ -3,17 +3,15 @@
 import asyncio
 import contextlib
 import logging
-import math
 import os
 import threading
-import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cached_property, partial
 from io import FileIO
 from itertools import accumulate, product
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import NoReturn
 
 from msgspec.structs import replace
 
@@ -25,7 +23,7 @@ from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.location import is_folder, is_grid
 from carousel.protocol.worker import OutputFile
 from carousel.storage import mounted
-from carousel.storage.export import manifests, mounts
+from carousel.storage.export import delivered, manifests, mounts
 from carousel.storage.export.archive import NotOnTapeYet
 from carousel.storage.export.bucket import Bucket
 from carousel.storage.export.drafts import Drafts
@@ -33,62 +31,16 @@ from carousel.storage.export.endpoints import Endpoints
 from carousel.storage.export.folder import FULL, Folder
 from carousel.storage.export.grid import GridFolder
 from carousel.storage.export.job import Job, has_all
-from carousel.storage.export.place import Bare, Draft, PathClosed, Place, Replaced, Unguarded, Write
+from carousel.storage.export.place import Draft, PathClosed, Place, Unguarded, Write
 from carousel.storage.export.store import Store
+from carousel.storage.export.work import PARCELS_AT_ONCE, Work
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
-from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
 
-T = TypeVar("T")
-_Routed = m.DeliverOutputs | m.RemoveFiles | m.FindOutputs
-
-PARCELS_AT_ONCE = 4  # of one order
-LOOKS_AT_ONCE = 16  # likewise, where no bytes move
 MOUNT_PATIENCE_S = 5
 TIDY_EVERY_S = 10
-
-
-class _Work:
-    """One order, with its threads, and its job at each place. The route "" is the destination."""
-
-    def __init__(self, order: m.Order, opener: Callable[[m.Target], Job]) -> None:
-        on_tape = isinstance(order, _Routed) and order.on_tape
-        self.routes = order.routes if isinstance(order, _Routed) else []
-        self.targets = {"": m.Target(order.url, order.mark, on_tape)}
-        self.targets |= {route.url: route for route in self.routes}
-        self.jobs: dict[str, Job] = {}  # by route
-        self.replaced = ""  # the URL of a folder that was found to be
-        self.bare = False
-        at_once = LOOKS_AT_ONCE if isinstance(order, m.FindOutputs) else PARCELS_AT_ONCE
-        self.threads = Threads(at_once, "export").started()
-        self._opener = opener
-
-    async def at(self, route: str, call: Callable[[Job], T]) -> T:
-        """Make the call in a thread. An error gets a note of its route."""
-
-        def opening() -> T:
-            try:
-                if route not in self.jobs:
-                    self.jobs[route] = self._opener(self.targets[route])
-                return call(self.jobs[route])
-            except NotFound as error:  # of settings, say: it must not pass for the lack of a copy
-                raise Unavailable(str(error)) from None
-
-        try:
-            return await asyncio.get_running_loop().run_in_executor(self.threads, opening)
-        except Exception as error:
-            self.bare |= isinstance(error, Bare)
-            if isinstance(error, Replaced):
-                self.replaced = self.targets[route].url
-            if route:
-                error.add_note(f"at the route {route}, ")
-            raise
-
-    def other_mounts(self) -> list[str]:
-        folders = [job.place for job in self.jobs.values() if isinstance(job.place, Folder)]
-        return sorted(str(point) for folder in folders for point in folder.other_mounts)
 
 
 class Exporter:
@@ -115,14 +67,14 @@ class Exporter:
         It stops once `wanted` is false, since a later leader gives the work anew.
         """
         known = () if isinstance(order, m.WriteManifest | m.ReadManifests) else order.mounts
-        end_at = time.monotonic() + order.within_s if isinstance(order, m.RemoveFiles) else math.inf
 
         def goes_on() -> bool:
-            return wanted() and not self._stopping.is_set() and time.monotonic() < end_at
+            return wanted() and not self._stopping.is_set()
 
         drops = isinstance(order, m.DeliverOutputs) and order.drops
-        opening = partial(self._open, known_mounts=known, to_look=isinstance(order, m.FindOutputs))
-        work = _Work(order, lambda it: Job(it, opening(it.url), goes_on, self._sums, drops))
+        to_look = isinstance(order, m.FindOutputs | m.ReadBackOutputs)
+        opening = partial(self._open, known_mounts=known, to_look=to_look)
+        work = Work(order, lambda it: Job(it, opening(it.url), goes_on, self._sums, drops))
         delivery = m.OutputsDelivered(order.token, [])
         answer = delivery if isinstance(order, m.DeliverOutputs) else m.OrderDone(order.token)
         try:
@@ -131,10 +83,11 @@ class Exporter:
                 await self._deliver_all(work, order.parcels[::-1], delivery)
                 delivery.mounts = work.other_mounts()
             elif isinstance(order, m.FindOutputs):
-                answer = m.OrderDone(order.token, found=await _find(work, order))
+                answer = await delivered.find(work, order)
+            elif isinstance(order, m.ReadBackOutputs):
+                answer = await delivered.read_back(work, order, self._outputs)
             elif isinstance(order, m.RemoveFiles):
-                for route in {it.route for entry in order.entries for it in entry.listed}:
-                    await work.at(route, partial(Job.remove, tombstones=order.entries, route=route))
+                answer = await delivered.remove(work, order)
             else:
                 with self._working_on(Drafts.name(order.url, order.token)):
                     answer = await work.at("", partial(self._run_order, order))
@@ -175,7 +128,7 @@ class Exporter:
         return answer
 
     async def _deliver_all(
-        self, work: _Work, parcels: list[m.Parcel], answer: m.OutputsDelivered
+        self, work: Work, parcels: list[m.Parcel], answer: m.OutputsDelivered
     ) -> None:
         denials: list[str] = []  # of one folder or prefix, maybe, and to this node alone
         closed: set[str] = set()  # earlier destinations that have failed
@@ -252,7 +205,7 @@ class Exporter:
         finally:
             self._under_way.pop(name).set()
 
-    async def _deliver(self, work: _Work, parcel: m.Parcel) -> m.Arrival:
+    async def _deliver(self, work: Work, parcel: m.Parcel) -> m.Arrival:
         """Send the output to its usual paths, or else by its detour."""
         if not parcel.holders:
             return await self._seek(work, parcel)
@@ -262,7 +215,7 @@ class Exporter:
             parcel = replace(parcel, templates=[parcel.detour], detour="")
         return await self._deliver_shares(work, parcel)
 
-    async def _seek(self, work: _Work, parcel: m.Parcel) -> m.Arrival:
+    async def _seek(self, work: Work, parcel: m.Parcel) -> m.Arrival:
         """Look for the output under each name that its dataset has had."""
         failure: CarouselError = NotFound("the destination lacks the output")
         for named in parcel.namings():
@@ -274,7 +227,7 @@ class Exporter:
                 continue
         raise failure
 
-    async def _deliver_shares(self, work: _Work, parcel: m.Parcel) -> m.Arrival:
+    async def _deliver_shares(self, work: Work, parcel: m.Parcel) -> m.Arrival:
         """Have each place's share of the files there, under one template."""
         shares = paths.shares([file.name for file in parcel.files], work.routes)
         sums, final = [NO_CHECKSUM] * len(parcel.files), True
@@ -299,7 +252,7 @@ class Exporter:
         return m.Arrival(parcel.key.attempt, template, sums * known)
 
     async def _deliver_share(
-        self, work: _Work, route: str, parcel: m.Parcel, share: list[int], final: bool
+        self, work: Work, route: str, parcel: m.Parcel, share: list[int], final: bool
     ) -> m.Arrival:
         name = Drafts.name(work.targets[route].url, parcel.key.attempt)
         while name in self._under_way:  # for an earlier order
@@ -407,32 +360,6 @@ class Exporter:
                     yield os.pread(file.fileno(), min(piece_bytes, end - offset), offset)
         except OSError as error:  # this disk's fault, and not the destination's
             raise Corrupt(f"the output of attempt {output.attempt}: {error.strerror}") from None
-
-
-async def _find(work: _Work, order: m.FindOutputs) -> list[bool]:
-    """Tell which outputs are whole at their places, for as many of the first as there is time."""
-    parcels, shows = order.parcels, partial(Job.shows, past_errors=order.past_errors)
-
-    async def is_whole(parcel: m.Parcel, template: str) -> bool:
-        for route, share in paths.shares([it.name for it in parcel.files], work.routes).items():
-            its = replace(parcel, files=[parcel.files[file] for file in share])
-            if not await work.at(route, partial(shows, parcel=its, template=template)):
-                return False
-        return True
-
-    async def is_there(parcel: m.Parcel) -> bool:
-        for named, template in product(parcel.namings(), parcel.templates):
-            if await is_whole(named, template):
-                return True
-        return False
-
-    found: list[bool] = []
-    end_at = time.monotonic() + manifests.READ_S
-    while len(found) < len(parcels) and not (found and time.monotonic() > end_at):
-        found += await asyncio.gather(*map(is_there, parcels[len(found) :][:LOOKS_AT_ONCE]))
-    for route in list(work.jobs):
-        await work.at(route, Job.check if all(found) else Job.prove)
-    return found
 
 
 def _write_manifest(place: Place, order: m.WriteManifest, write: Callable[[], None]) -> None:

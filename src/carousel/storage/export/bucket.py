@@ -25,6 +25,7 @@ from carousel.storage.export.place import (
     Write,
 )
 from carousel.storage.export.store import BadName, Denied, Store
+from carousel.streams import Sink
 
 PART_BYTES = 8 << 20  # of a multipart upload, or more if it would take too many
 MAX_PARTS = 9_000
@@ -151,6 +152,10 @@ class Bucket:
 
     def _has(self, path: str) -> bool:
         return self._store.size(path) is not None
+
+    def read_into(self, path: str, sink: Sink) -> None:
+        for piece in self._get(path) or ():
+            sink(piece)
 
     def sha256(self, path: str) -> bytes | None:
         try:

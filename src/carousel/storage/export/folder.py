@@ -269,6 +269,11 @@ class Folder:
             return stat.S_ISREG(found.st_mode) and found.st_size == size
         return False
 
+    def read_into(self, path: str, sink: streams.Sink) -> None:
+        with _absence(), FileIO(self._target(path)) as file:
+            while piece := file.read(READ_BYTES):
+                sink(piece)
+
     def sha256(self, path: str) -> bytes | None:
         with _absence():
             return streams.read_back(self._target(path))[0]

@@ -211,6 +211,9 @@ class GridFolder:
         facts = self.is_file(path) and self._server.facts(self._whole(path), False)
         return bool(facts and facts.size == size)
 
+    def read_into(self, path: str, sink: streams.Sink) -> None:
+        self._server.get(self._whole(path), sink)
+
     def sha256(self, path: str) -> bytes | None:
         return self._sha256(self._whole(path)) if self.is_file(path) else None
 

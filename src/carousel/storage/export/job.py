@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -108,31 +109,58 @@ class Job:
 
     def shows(self, parcel: m.Parcel, template: str, past_errors: bool) -> bool:
         """Tell whether each of the parcel's files is at its path under this template."""
+        files = zip(paths.paths_of(parcel, template), parcel.files, strict=True)
         place = self._tape or self.place
-        for path, file in zip(paths.paths_of(parcel, template), parcel.files, strict=True):
+        return all(self._shows(place, path, file.size, past_errors) for path, file in files)
+
+    def _shows(self, place: Place | TapeFolder, path: str, size: int, past_errors: bool) -> bool:
+        self.check_wanted()
+        with contextlib.suppress(Conflict, *[OSError, PathClosed] * past_errors):
+            return place.shows(path, size)
+        return False
+
+    def can_read(self, files: list[tuple[str, int]], past_errors: bool) -> list[bool]:
+        """Tell which of these paths have a file of the given size, on disk. Raise NotOnTapeYet
+        while the site recalls any of them.
+        """
+        tape, wanted = self._tape, [path for path, _ in files]
+        online = tape.bring_online(wanted) if tape else [True] * len(files)
+        pairs = zip(online, files, strict=True)
+        return [its and self._shows(self.place, *file, past_errors) for its, file in pairs]
+
+    def read_into(self, path: str, sink: streams.Sink, past_errors: bool) -> None:
+        """Pass on a file's bytes. After an error that is passed over, some are missing."""
+
+        def pass_on(piece: bytes | memoryview) -> None:
             self.check_wanted()
-            with contextlib.suppress(Conflict, *[OSError, PathClosed] * past_errors):
-                if place.shows(path, file.size):
-                    continue
-            return False
-        return True
+            sink(piece)
+
+        try:
+            self.place.read_into(path, pass_on)
+        except (OSError, Conflict, Unavailable) as error:
+            if not past_errors:  # the caller would take an OSError for its own disk's
+                raise Unavailable(f"{path} cannot be read back: {error}") from None
+        if tape := self._tape:
+            tape.release([path])
 
     def prove(self) -> None:
         self.place.prove(self.target.mark)
 
-    def remove(self, tombstones: list[m.Entry], route: str) -> None:
+    def remove(self, doomed: list[m.DoomedPath], end_at: float) -> int:
+        """Remove the first of these paths, and more until `end_at`. Return how many."""
         self.check()
-        for entry in tombstones:
-            listed = entry.listed if isinstance(self.place, Folder) else entry.files
-            for path in (it.path for it in listed if it.route == route):
-                if not entry.output_id or entry.output_id not in path:
-                    raise Conflict(f"{path} lacks its output's id, and is never removed")
-                self.check_wanted()
-                with contextlib.suppress(Conflict, UnicodeEncodeError):  # it was never written
-                    paths.check_path(path)
-                    (self._tape or self.place).remove(path, entry.output_id)
-        self.prove()
-        self.check()
+        for done, it in enumerate(doomed):
+            if done and time.monotonic() > end_at:
+                return done
+            if not it.path or (it.is_folder and not isinstance(self.place, Folder)):
+                continue
+            if not it.output_id or it.output_id not in it.path:
+                raise Conflict(f"{it.path} lacks its output's id, and is never removed")
+            self.check_wanted()
+            with contextlib.suppress(Conflict, UnicodeEncodeError):  # it was never written
+                paths.check_path(it.path)
+                (self._tape or self.place).remove(it.path, it.output_id)
+        return len(doomed)
 
 
 def has_all(place: Place, parcel: m.Parcel, template: str) -> bool:

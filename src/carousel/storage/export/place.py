@@ -79,6 +79,9 @@ class Place(Protocol):
     def shows(self, path: str, size: int) -> bool:
         """Tell whether a file of this size is at the path, without reading it."""
 
+    def read_into(self, path: str, sink: streams.Sink) -> None:
+        """Pass a file's bytes to the sink. A file that has gone gives none, or raises."""
+
     def sha256(self, path: str) -> bytes | None:
         """Read a file through. The answer is None if there is none."""
 

@@ -5,8 +5,10 @@ offline. Damage is marked at the site, where every node sees it, even after a re
 An offline file for which the site shows no checksum is recalled, and released once it is read.
 """
 
+import contextlib
 from collections.abc import Callable
 from functools import partial
+from itertools import compress
 from typing import NamedTuple
 
 from carousel.errors import Conflict, Unavailable
@@ -98,6 +100,17 @@ class TapeFolder:
     def shows(self, path: str, size: int) -> bool:
         """Go by the site's word, since its server may hide a file that is offline."""
         return self._folder.locate([path])[0].is_safe(size)
+
+    def bring_online(self, paths: list[str]) -> list[bool]:
+        """Tell which of these files can be read. Raise NotOnTapeYet while any is being recalled."""
+        said = self._folder.locate(paths)
+        offline = (it.on_tape and not it.on_disk for it in said)
+        with contextlib.suppress(Conflict):  # the site has tried, and failed
+            self._await_recall(list(compress(paths, offline)))
+        return [it.on_disk for it in said]
+
+    def release(self, paths: list[str]) -> None:
+        self._folder.release(paths)
 
     def _await_recall(self, paths: list[str]) -> None:
         if paths and self._folder.recall(paths):

@@ -68,7 +68,7 @@ class TaskFlag(IntFlag):
     RETRIED = 128  # of a DEFERRED task: it is to be open again as soon as there is room
     LISTED = 256  # a manifest at its present destination has its files
     RETRACTED = 512  # one there says that it no longer stands
-    DOOMED = 1024  # to be collected, and so never delivered again
+    DOOMED = 1024  # its owner wants it collected, so it is never delivered again
     COLLECTED = 2048  # its files have been removed
     AT_OWN_PATH = 4096  # a manifest there lists files of it under its id
     AT_PLAIN_PATH = 8192  # one lists files of it that no `collect` may remove

@@ -2,6 +2,7 @@
 
 from carousel.core.catalog.records.base import Record, TaskFlag
 from carousel.protocol.commands import Destination
+from carousel.protocol.delivery import DoomedPath
 
 
 class SupersededCounted(Record):
@@ -116,6 +117,40 @@ class CollectGiven(Record):
     unreplaced: bool
 
 
+class SuccessorsHeld(Record):
+    """The nodes keep these outputs for a `collect`, even if they are dropped or deleted."""
+
+    campaign: int
+    hold: int  # the id of one batch of that `collect`
+    tasks: bytes  # no repeats
+
+
+class SuccessorsReleased(Record):
+    """This hold no longer keeps these outputs on the nodes."""
+
+    campaign: int
+    hold: int
+    tasks: bytes  # no repeats
+
+
+class RemovalDecided(Record):
+    """These paths of superseded outputs leave the destination. The decision is final."""
+
+    campaign: int
+    hold: int
+    destination: Destination
+    paths: list[DoomedPath]
+    whole: bool  # the outputs have no other paths there, and so are then COLLECTED
+
+
+class PathsRemoved(Record):
+    """The first paths of this hold's removal have gone, or the owner has given them up."""
+
+    campaign: int
+    hold: int
+    count: int
+
+
 class DeliveriesUndone(Record):
     """The destination may lack these outputs, which are owed again."""
 
@@ -169,6 +204,10 @@ AnyOutputsRecord = (
     | ManifestsRead
     | RedoForgotten
     | CollectGiven
+    | SuccessorsHeld
+    | SuccessorsReleased
+    | RemovalDecided
+    | PathsRemoved
     | DeliveriesUndone
     | DropsUndone
     | OutputsDeleted

@@ -1,0 +1,321 @@
+"""Keeps successors on the storage nodes while `collect` removes the outputs that they replace.
+
+A removal is decided only while two nodes have checked copies of the successors, and the decision
+is final. The copies stay until the removal has been answered, and the successors have then been
+seen at their places or delivered again. So a removal may land at any time.
+See journal/collect-holds-successors.md.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from functools import partial
+from itertools import count
+
+import numpy as np
+
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import TaskFlag
+from carousel.core.catalog.state import COMMITTED, Catalog
+from carousel.core.catalog.succession import Counts, is_delivered, unvouched
+from carousel.core.context import Context, Sighting
+from carousel.core.outputs import routines
+from carousel.core.outputs.collection import succeeded
+from carousel.core.outputs.lookout import LOOK_OUTPUTS
+from carousel.core.outputs.needs import Tasks, kept
+from carousel.core.outputs.order_runner import Listeners
+from carousel.core.outputs.outlet import Outlet
+from carousel.core.outputs.owed import Mask, flagged, owed
+from carousel.core.outputs.redirect import deliver_missing, is_at_present_places, undrop
+from carousel.core.outputs.remover import Remover
+from carousel.core.outputs.routines import Routine, pause
+from carousel.core.outputs.two_copies import TwoCopies
+from carousel.core.peers.node import LiveNode
+from carousel.protocol.delivery import Entry, doomed_paths
+
+# A batch's successors take at most this much of the room on the emptiest node, which reads them.
+ROOM_FRACTION = 1 / 4
+BATCH_BYTES = 16 << 30  # and at most this, unless they are recalled from tape, which is slow
+
+Successors = dict[Campaign, Tasks]
+Secured = Callable[[Tasks, Tasks], None]
+
+
+class Holds:
+    """The holds that have not ended. A new leader takes them up from the catalog."""
+
+    def __init__(
+        self,
+        context: Context,
+        listeners: Listeners,
+        copies: Callable[[], TwoCopies],
+        outlet_at: Callable[[Campaign, str], Outlet],
+    ) -> None:
+        self._context, self._copies = context, copies
+        self._remover = partial(Remover, context, listeners, outlet_at)
+        self._by_id: dict[int, Hold] = {}
+        for root in context.catalog.unsealed():
+            for number in root.facts.holds:
+                self.begin(root, number).finish()
+
+    def begin(self, root: Campaign, number: int = 0) -> "Hold":
+        """Return a hold for this family. The caller must `finish` it."""
+        number = number or self._context.new_id()
+        parts = self._copies(), self._remover(root.id)
+        self._by_id[number] = Hold(self._context, self, root, number, *parts)
+        return self._by_id[number]
+
+    def end(self, number: int) -> None:
+        del self._by_id[number]
+
+    def gone(self, node: LiveNode) -> None:
+        for hold in self._by_id.values():
+            hold.remover.runner.gone(node)
+
+    def removing(self, campaign: Campaign) -> "Hold | None":
+        """Return the hold that is removing the campaign's files from its present places."""
+        for hold in self._of_family(campaign):
+            its = hold.removal
+            if its and its.campaign == campaign.id and is_at_present_places(campaign, its):
+                return hold
+        return None
+
+    def unseen(self, campaign: Campaign) -> int:
+        """Count the campaign's held outputs that only wait for a look."""
+        return sum(len(it.to_look_for(campaign)) for it in self._of_family(campaign))
+
+    def look_outage(self, campaign: Campaign) -> str:
+        """Return the cause for which such a look has failed, if one has."""
+        waiting = (it for it in self._of_family(campaign) if len(it.to_look_for(campaign)))
+        return max((it.look_outages.get(campaign, "") for it in waiting), default="")
+
+    def _of_family(self, campaign: Campaign) -> Iterator["Hold"]:
+        return (self._by_id[number] for number in campaign.root.facts.holds)
+
+
+class Hold:
+    """One batch of a `collect`. Its owner calls `secure`, `decide` and `finish`, in that order."""
+
+    def __init__(
+        self,
+        context: Context,
+        holds: Holds,
+        root: Campaign,
+        number: int,
+        copies: TwoCopies,
+        remover: Remover,
+    ) -> None:
+        self._context, self._holds, self._root, self._id = context, holds, root, number
+        self._copies, self.remover = copies, remover
+        self._is_securing = self._is_finishing = False
+        self._is_checked = False  # this leader has had all the copies read through
+        self._lost_successors = ""  # words for any that were lost after the decision
+        self._missed = defaultdict[Campaign, list[int]](list)  # by a look since the removal
+        self._owed_again = defaultdict[Campaign, list[int]](list)  # those of them that stood
+        self.look_outages: dict[Campaign, str] = {}
+
+    @property
+    def outage(self) -> str:
+        return self._copies.outage or self._lost_successors or self.remover.runner.outage
+
+    @property
+    def removal(self) -> r.RemovalDecided | None:
+        facts = self._root.facts.holds.get(self._id)
+        return facts.removal if facts else None
+
+    @property
+    def _successors(self) -> Successors:
+        facts, campaigns = self._root.facts.holds.get(self._id), self._context.catalog.campaigns
+        return {campaigns[n]: r.unpack(its) for n, its in facts.successors.items()} if facts else {}
+
+    def _held(self, heir: Campaign) -> Tasks:
+        return self._successors.get(heir, r.unpack(b""))
+
+    def secure(self, campaign: Campaign, tasks: Tasks, then: Secured) -> None:
+        """Hold the successors of the first of these superseded outputs, as far as there is room.
+        `then` gets the tasks whose successors are held, and those whose successors cannot be had.
+        It is not called once `finish` has been.
+        """
+
+        def securing() -> Routine[None]:
+            found = yield from self._secure(campaign, tasks, _is_for_a_place)
+            self._is_securing = False
+            if self._is_finishing:
+                self.finish()
+            else:
+                then(*found)
+
+        self._is_securing = True
+        routines.run(self._context, securing())
+
+    def decide(self, campaign: Campaign, tombstones: Sequence[Entry], whole: bool) -> None:
+        what = campaign.destinations[-1], doomed_paths(tombstones), whole
+        self._context.record(r.RemovalDecided(self._context.now, campaign.id, self._id, *what))
+
+    def finish(self) -> None:
+        """Carry out the removal, if one was decided, and then release the successors."""
+        self._is_finishing = True
+        if not self._is_securing:
+            routines.run(self._context, self._finish())
+
+    def _secure(
+        self, campaign: Campaign, tasks: Tasks, counts: Counts
+    ) -> Routine[tuple[Tasks, Tasks]]:
+        def wanted() -> bool:
+            return not (self._is_finishing or campaign.facts.collects_unreplaced > unreplaced)
+
+        def is_checked(heir: Campaign, rows: Tasks) -> Mask:
+            return np.isin(rows, self._held(heir))
+
+        context, unreplaced = self._context, campaign.facts.collects_unreplaced
+        tasks, successors = _first_batch(context, campaign, tasks, counts)
+        for heir, rows in successors.items():
+            context.record(r.SuccessorsHeld(context.now, heir.id, self._id, r.pack(rows)))
+        for heir, rows in successors.items():
+            self._release(heir, (yield from self._copies.get(heir, rows, wanted)))
+        if not wanted():
+            return tasks[:0], tasks[:0]
+        self._is_checked = True
+        safe = succeeded(context.catalog, campaign, tasks, is_checked)
+        return tasks[safe], tasks[~safe]
+
+    def _finish(self) -> Routine[None]:
+        context = self._context
+        while removal := self.removal:
+            campaign = context.catalog.campaigns[removal.campaign]
+            if not unvouched(campaign) and (yield from self._has_copies(campaign)):
+                yield from self._remove_some(campaign)
+            else:
+                yield pause(context, context.durations.delivery_outage.last_s)
+        for tries in count():
+            for heir in self._successors:
+                yield from self._release_what_is_safe(heir)
+            if not self._successors:
+                break
+            only_old = all(self._waits_for_a_redo(*it) for it in self._successors.items())
+            durations = context.durations
+            pauses = durations.delivery_archive if only_old else durations.delivery_outage
+            yield pause(context, pauses.after(tries))
+        self._holds.end(self._id)
+
+    def _has_copies(self, campaign: Campaign) -> Routine[bool]:
+        """Tell whether a removal may be ordered. Copies that were lost are first made again."""
+
+        def wanted() -> bool:
+            return bool(self.removal) and not campaign.facts.collects_unreplaced
+
+        successors, lost = self._successors.items(), ""
+        if not (self._is_checked and all(self._copies.are_counted(*it) for it in successors)):
+            for heir, rows in successors:
+                if len(lacking := (yield from self._copies.get(heir, rows, wanted))):
+                    task = heir.tasks.names[int(lacking[0])]
+                    lost = (
+                        f"no node and no place has the output of task {task} of {heir.name} any "
+                        "more, so `collect` removes nothing until you put its files back"
+                    )
+            self._is_checked = not lost
+        self._lost_successors = lost * wanted()
+        return not self._lost_successors
+
+    def _remove_some(self, campaign: Campaign) -> Routine[None]:
+        context, removal = self._context, self.removal
+        removed = (yield from self.remover.remove(campaign, removal)) if removal else 0
+        if not (removal and removed and self.removal):  # its owner may have given it up
+            return
+        done, left = removal.paths[:removed], removal.paths[removed : removed + 1]
+        tasks = np.setdiff1d([it.task for it in done], [it.task for it in left]).astype(np.int64)
+        if not is_at_present_places(campaign, removal):  # a later `collect` is for other files
+            tasks = tasks[~flagged(campaign, tasks, TaskFlag.DOOMED)]
+        if removal.whole and len(tasks):
+            change = campaign.id, r.pack(tasks), TaskFlag.COLLECTED
+            context.record(r.OutputsFlagged(context.now, *change))
+        context.record(r.PathsRemoved(context.now, campaign.id, self._id, removed))
+
+    def to_look_for(self, heir: Campaign) -> Tasks:
+        """Return the successors that have yet to be looked for, and can be now."""
+        rows = self._held(heir)
+        due = ~(owed(heir, rows) & bool(heir.destination)) & ~np.isin(rows, self._missed[heir])
+        return rows[due & (self._is_finishing and not self.removal)]
+
+    def _release_what_is_safe(self, heir: Campaign) -> Routine[None]:
+        context = self._context
+        if unvouched(heir):
+            return
+        rows = self._held(heir)
+        self._release(heir, rows[~kept(heir, rows)])  # no node has them
+        while len(rows := self.to_look_for(heir)[:LOOK_OUTPUTS]):
+            sighting = Sighting(np.zeros(len(rows), np.bool_))
+            if heir.destination:
+                sighting = yield partial(context.look_for_files, heir, rows, anywhere=True)
+            self._release(heir, rows[sighting.seen])
+            self.look_outages[heir] = sighting.trouble
+            if sighting.trouble:
+                break
+            self._deliver_again(heir, rows[~sighting.seen])
+        missed = np.intersect1d(self._held(heir), self._missed[heir]).astype(np.int64)
+        arrived = is_delivered(heir, missed) & np.isin(missed, self._owed_again[heir])
+        standing = heir.state[missed] == COMMITTED
+        self._release(heir, missed[arrived | (standing & (not heir.destination))])
+        if len(superseded := missed[~(arrived | standing)]):
+            hold = self._holds.begin(self._root)
+            passed_on, _ = yield from hold._secure(heir, superseded, _may_be_had)
+            hold.finish()
+            self._release(heir, passed_on)
+
+    def _deliver_again(self, heir: Campaign, rows: Tasks) -> None:
+        """A superseded output is never delivered again, and passes its hold on instead."""
+        context, standing = self._context, rows[heir.state[rows] == COMMITTED]
+        self._missed[heir] += rows.tolist()
+        self._owed_again[heir] += standing.tolist() if heir.destination else []
+        records = undrop(context.now, heir, standing)
+        if heir.destination and len(standing):
+            records += deliver_missing(context.now, heir, standing)
+        for record in records:
+            context.record(record)
+
+    def _waits_for_a_redo(self, heir: Campaign, rows: Tasks) -> bool:
+        return bool(((heir.state[rows] != COMMITTED) & np.isin(rows, self._missed[heir])).all())
+
+    def _release(self, heir: Campaign, rows: Tasks) -> None:
+        if tasks := r.pack(np.intersect1d(rows, self._held(heir))):
+            self._context.record(r.SuccessorsReleased(self._context.now, heir.id, self._id, tasks))
+
+
+def _is_for_a_place(heir: Campaign, rows: Tasks) -> Mask:
+    """Tell which of these outputs the campaign's destination has, or is owed."""
+    return (is_delivered(heir, rows) | owed(heir, rows)) & bool(heir.destination)
+
+
+def _may_be_had(heir: Campaign, rows: Tasks) -> Mask:
+    return _is_for_a_place(heir, rows) | kept(heir, rows)
+
+
+def _first_batch(
+    context: Context, campaign: Campaign, tasks: Tasks, counts: Counts
+) -> tuple[Tasks, Successors]:
+    """Return the first of these tasks, and their successors. There is at least one task."""
+    free = (it.output_limit_bytes - it.output_bytes for it in context.nodes if it.accepting)
+    room_bytes = ROOM_FRACTION * max(free, default=0)
+    while True:
+        successors = _successors_of(context.catalog, campaign, tasks, counts)
+        size_bytes = sum(heir.mean_output_bytes * len(rows) for heir, rows in successors.items())
+        on_tape = any(heir.destination and heir.destination.tape_urls for heir in successors)
+        if len(tasks) == 1 or (size_bytes <= room_bytes and (on_tape or size_bytes <= BATCH_BYTES)):
+            return tasks, successors
+        tasks = tasks[: len(tasks) // 2]
+
+
+def _successors_of(
+    catalog: Catalog, campaign: Campaign, tasks: Tasks, counts: Counts
+) -> Successors:
+    """Return the standing outputs that replace those of these tasks whose successors all count."""
+    found: Successors = {}
+
+    def note(heir: Campaign, rows: Tasks) -> Mask:
+        if len(standing := rows[(heir.state[rows] == COMMITTED) & counts(heir, rows)]):
+            found[heir] = np.union1d(found.get(heir, standing), standing)
+        return counts(heir, rows)
+
+    if len(replaced := tasks[succeeded(catalog, campaign, tasks, counts)]):
+        succeeded(catalog, campaign, replaced, note)
+    return found

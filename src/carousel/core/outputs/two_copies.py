@@ -1,0 +1,103 @@
+"""Sees to it that two storage nodes have checked copies of held outputs."""
+
+from collections.abc import Callable
+from functools import partial
+from itertools import count
+
+import numpy as np
+
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.context import Context, Heard, Sighting
+from carousel.core.outputs.needs import Need, Needs, Tasks, keys_of
+from carousel.core.outputs.repair import SLOWEST_BYTES_PER_S
+from carousel.core.outputs.routines import Resume, Routine, pause
+from carousel.core.peers.node import LiveNode
+from carousel.protocol.base import Message
+from carousel.protocol.storage import CheckOutputs, OutputsChecked
+
+Ask = Callable[[LiveNode, int, Message, Callable[[Message | None], None]], None]
+
+
+class TwoCopies:
+    """An output with no copy is read back from its destination. `Repair` makes the second copy."""
+
+    def __init__(
+        self,
+        context: Context,
+        needs: Needs,
+        ask: Ask,
+        read_back: Callable[[Campaign, Tasks, Heard], None],
+    ) -> None:
+        self._context, self._needs, self._ask, self._read_back = context, needs, ask, read_back
+        self.outage = ""  # why it waits, if that is a fault
+
+    def are_counted(self, campaign: Campaign, tasks: Tasks) -> bool:
+        """Tell whether the catalog counts two good copies of each of these outputs."""
+        return bool((self._needs.of_pairs(campaign.holders[tasks]) < Need.COPY).all())
+
+    def get(self, campaign: Campaign, tasks: Tasks, wanted: Callable[[], bool]) -> Routine[Tasks]:
+        """Return the tasks whose outputs cannot be had, or were unchecked when `wanted` ended."""
+        context, lacking = self._context, tasks[:0]
+        for tries in count():
+            if not wanted():
+                break
+            outage, pauses = "", context.durations.delivery_outage
+            if len(bare := tasks[self._needs.of_pairs(campaign.holders[tasks]) >= Need.STRANDED]):
+                sighting = Sighting(np.zeros(len(bare), np.bool_))
+                if campaign.destination:
+                    sighting = yield partial(self._read_back, campaign, bare)
+                if not (outage := sighting.trouble):
+                    lacking = np.union1d(lacking, bare[~(sighting.seen | sighting.put_off)])
+                    tasks = np.setdiff1d(tasks, lacking)
+                if sighting.put_off.any():
+                    pauses = context.durations.delivery_archive
+            elif self.are_counted(campaign, tasks):
+                tasks, outage = yield from self._check(campaign, tasks)
+            self.outage = outage
+            if not len(tasks):
+                break
+            yield pause(context, pauses.after(tries))
+        self.outage = ""
+        return np.union1d(lacking, tasks)
+
+    def _check(self, campaign: Campaign, tasks: Tasks) -> Routine[tuple[Tasks, str]]:
+        """Have the holders read their copies through. Return the tasks that did not pass twice,
+        and words for any node that did not answer.
+        """
+        holders = campaign.holders[tasks]
+        asked = {node: tasks[(holders == node).any(axis=1)] for node in np.unique(holders).tolist()}
+        missing: dict[int, list[int]] = yield partial(self._ask_all, campaign, asked)
+        unchecked, outage = tasks[:0], ""
+        for node, its in asked.items():
+            if node in missing:
+                its = its[np.isin(campaign.attempt[its], missing[node])]
+                self._needs.strike(campaign, its, node)
+            else:
+                name = self._context.nodes[node].facts.name
+                outage = f"{name} has copies of successors, and does not answer"
+            unchecked = np.union1d(unchecked, its)
+        return unchecked, outage
+
+    def _ask_all(self, campaign: Campaign, asked: dict[int, Tasks], resume: Resume) -> None:
+        """`resume` gets the attempts that each node lacks, by the nodes that answered in time."""
+        context, awaited, missing = self._context, set(asked), dict[int, list[int]]()
+
+        def end() -> None:
+            context.timers.cancel(end)
+            awaited.clear()
+            resume(missing)
+
+        def heard(node: int, answer: Message | None) -> None:
+            if node in awaited:
+                awaited.remove(node)
+                if isinstance(answer, OutputsChecked):
+                    missing[node] = answer.missing
+                if not awaited:
+                    end()
+
+        most_bytes = campaign.mean_output_bytes * max(map(len, asked.values()))
+        limit_s = context.durations.repair_order_s + most_bytes / SLOWEST_BYTES_PER_S
+        context.timers.set(context.now + limit_s, end)
+        for node, its in asked.items():
+            question = CheckOutputs(context.new_id(), keys_of(campaign, its), deep=True)
+            self._ask(context.nodes[node], question.token, question, partial(heard, node))

@@ -1,0 +1,369 @@
+"""The nodes hold the successors while `collect` removes files, so a version is always left."""
+
+from collections import Counter
+from itertools import product
+
+import numpy as np
+import pytest
+
+from carousel.core.catalog.records import TaskState
+from carousel.core.outputs import deletion, holds
+from carousel.protocol import commands as c
+from carousel.protocol import delivery as m
+from carousel.protocol.worker import OutputFile
+from tests.support.deliveries import OWN, URL, Moving
+
+OTHER = "s3://other"
+
+
+class Redone(Moving):
+    """`fix` has redone all tasks of `reco`. No removal may land that leaves a task no version."""
+
+    def __init__(self, drop=True, **more):
+        super().__init__(path=OWN, drop=drop, **more)
+        self.old = self.winners()
+        self.redo("reco", range(len(self.old)))
+        self.settle()
+        self.new, self.unreplaced = self.winners(), False
+        self.orders.clear()
+
+    def carry_out(self, order):
+        before = self.there()
+        answer = super().carry_out(order)
+        if before - self.there() and not self.unreplaced:
+            left = self.there() | self.copies().keys()
+            tasks = self.task_of()
+            assert set(map(tasks.get, left)) >= set(tasks.values()), "a last version has gone"
+        return answer
+
+    def task_of(self) -> dict[int, int]:
+        return {result.attempt: task for (_, task), result in self.ledger.items()}
+
+    def there(self, url: str = URL) -> set[int]:
+        return set(self.places[url].files.values())
+
+    def copies(self) -> Counter[int]:
+        return Counter(it for node in self.nodes.storage.values() for it in node.outputs)
+
+    def is_held(self, attempts: set[int]) -> bool:
+        return all(self.copies()[it] >= 2 for it in attempts)
+
+    def lose(self, attempts: set[int]) -> None:
+        place = self.places[URL]
+        place.files = {path: it for path, it in place.files.items() if it not in attempts}
+
+    def hang_a_collect(self) -> m.RemoveFiles:
+        """Return the first removal. It and its repeats hang until `go_on`."""
+        self.holds = lambda order: isinstance(order, m.RemoveFiles)
+        self.collect()
+        return self.orders_of("RemoveFiles")[0]
+
+    def go_on(self) -> None:
+        self.holds = lambda order: False
+        self.wait(2_000)
+
+    def delete(self, name: str, **how) -> c.Outcome:
+        campaign, context = self.catalog.campaign(name), self.engine.at(self.now).context
+        tasks = np.flatnonzero(campaign.state >= TaskState.COMMITTED)
+        command = c.DeleteOutputs(campaign=name, **how)
+        return deletion.delete(context, command, [(campaign.id, tasks, np.ones(len(tasks)))])
+
+    def is_at_rest(self) -> bool:
+        root, row = self.catalog.campaign("reco"), self.status("reco")
+        alarms = self.engine.outputs.alarms()
+        return not (root.facts.holds or row.uncollected or alarms) and row.ending == "complete"
+
+
+def orders_of_a_collect(drop: bool) -> list[str]:
+    (site := Redone(drop)).collect()
+    assert site.there() == site.new and site.is_at_rest()
+    return [type(order).__name__ for order in site.orders]
+
+
+def test_a_dropped_successor_is_read_once_and_one_that_the_nodes_have_is_not():
+    rest = ["WriteManifest", "WriteManifest", "RemoveFiles", "FindOutputs"]
+    assert orders_of_a_collect(drop=False) == rest
+    assert orders_of_a_collect(drop=True) == ["ReadBackOutputs", *rest]
+
+
+@pytest.mark.parametrize("drop", [True, False])
+@pytest.mark.parametrize("fault", ["", "hangs", "failover", "hangs across a failover"])
+def test_a_version_is_left_whenever_the_successors_are_lost(drop, fault):
+    """They are lost just before each of the orders in turn, and each order in turn meets the fault.
+    An order that hangs lands at any of three times, as after a node's pause.
+    """
+    numbers = range(len(orders_of_a_collect(drop)))
+    for lost_at, fault_at, delay_s in product(numbers, numbers if fault else [None], [1, 60, 900]):
+        site = Redone(drop)
+
+        def intercept(order, site=site, lost_at=lost_at, fault_at=fault_at):
+            if len(site.orders) - 1 == lost_at:
+                site.lose(site.new)
+            return len(site.orders) - 1 == fault_at and "hangs" in fault
+
+        site.holds = intercept
+        site.command(c.Collect(campaign="reco"))
+        if fault:
+            site.until(lambda site=site, at=fault_at: len(site.orders) > at or site.is_at_rest())
+            if "failover" in fault:
+                site.restart()
+            site.wait(delay_s)
+            for order in site.orders[fault_at : fault_at + 1]:
+                site.carry_out(order)
+        site.wait(2_000)
+        case, stay = (lost_at, fault_at, delay_s), site.status("reco").collects_stopped
+        assert sorted(map(site.task_of().get, site.there())) == [0, 1, 2, 3], case
+        assert len(site.there() & site.old) == stay, case
+        assert site.is_at_rest() and bool(site.copies()) != drop, case
+        ordered = {it.attempt for order in site.orders_of("RemoveFiles") for it in order.paths}
+        assert ordered.isdisjoint(site.there()) and (drop or not stay), case
+
+
+def test_a_manifest_that_keeps_failing_causes_no_second_read_back():
+    site = Redone()
+    site.holds = lambda order: isinstance(order, m.WriteManifest)
+    site.collect()
+    site.wait(1_000)
+    assert len(site.orders_of("ReadBackOutputs")) == 1 < len(site.orders_of("WriteManifest"))
+    site.go_on()
+    assert site.there() == site.new and site.is_at_rest() and not site.copies()
+
+
+def test_a_removal_is_never_called_off_so_no_removed_output_counts_as_staying():
+    def carry_out(order):
+        if isinstance(order, m.RemoveFiles) and len(site.orders_of("RemoveFiles")) < 5:
+            site.lose(site.new | {min(site.old)})
+            return m.OrderDone(order.token, "it took too long")
+        return Redone.carry_out(site, order)
+
+    site = Redone()
+    site.carry_out = carry_out
+    site.collect()
+    assert site.there() == site.new and not site.status("reco").collects_stopped
+
+
+@pytest.mark.parametrize("trouble", ["lost", "damaged", "closed"])
+def test_a_successor_that_cannot_be_had_keeps_only_its_own_predecessor(trouble):
+    def carry_out(order):
+        answer = Redone.carry_out(site, order)
+        if isinstance(order, m.ReadBackOutputs) and trouble == "closed" and not order.past_errors:
+            return m.OrderDone(order.token, "Permission denied")
+        return answer
+
+    site = Redone()
+    site.carry_out, files = carry_out, site.places[URL].files
+    (path,) = (it for it in files if it.startswith("t3/") and files[it] in site.new)
+    files.pop(path) if trouble == "lost" else files.update({path: -1})
+    site.collect()
+    assert [site.task_of()[it] for it in site.there() & site.old] == [3]
+    assert site.status("reco").collects_stopped == 1 and site.is_at_rest() and not site.copies()
+
+
+def test_a_collect_ends_at_a_store_that_has_time_for_one_file_an_order():
+    def carry_out(order):
+        answer = Moving.carry_out(site, order)
+        if isinstance(order, m.RemoveFiles):
+            answer.removed = 1
+        return answer
+
+    def shape(name):
+        files = [OutputFile(f"{n}.dat", 1, bytes(32)) for n in range(100)]
+        site.nodes.farm.scripts[name].files = lambda _: files
+
+    site = Moving(settle=False, path=OWN)
+    site._shape, site.carry_out = shape, carry_out
+    shape("reco")
+    site.settle()
+    site.redo("reco", [0])
+    site.settle()
+    site.collect()
+    firsts = [order.paths[0].path for order in site.orders_of("RemoveFiles")]
+    assert len(set(firsts)) == len(firsts) == 100 and not site.status("reco").uncollected
+
+
+def test_a_delete_takes_no_held_copy_before_the_hold_ends():
+    site = Redone(drop=False)
+    site.hang_a_collect()
+    assert site.delete("fix").tasks == 4
+    site.restart()
+    site.wait(10_000)
+    assert site.is_held(site.new)
+    site.lose(lost := {min(site.new)})
+    site.go_on()
+    assert site.there() == site.new and site.copies().keys() & site.new == lost
+    assert site.catalog.campaign("fix").facts.deleted == 3 and site.is_at_rest()
+
+
+def test_a_drop_takes_no_held_copy_before_the_hold_ends():
+    site = Redone(drop=False)
+    site.hang_a_collect()
+    site.amend(drop=True)
+    site.wait(1_000)
+    assert not site.kept("reco") and site.is_held(site.new)
+    site.lose(site.new)
+    site.go_on()
+    assert site.there() == site.new and not site.copies().keys() & site.new
+
+
+@pytest.mark.parametrize("verb", ["drain", "destroyed"])
+def test_a_held_copy_is_made_again_when_its_node_leaves(verb):
+    site = Redone()
+    site.hang_a_collect()
+    site.lose(site.new)
+    node = next(it for it in site.nodes.storage.values() if it.outputs)
+    if verb == "destroyed":
+        node.kill(site.now)
+        site.wait(20)
+    site.command(c.ChangeNode(node=node.name, verb=verb))
+    site.wait(1_000)
+    node.outputs.clear()
+    assert site.is_held(site.new)
+    site.go_on()
+    assert site.there() == site.new
+
+
+def test_a_copy_that_its_node_has_lost_unnoticed_does_not_count():
+    site = Redone(drop=False)
+    site.delete("reco", superseded=True)
+    site.wait(100)
+    site.lose(site.new)
+    for node in site.nodes.storage.values():
+        node.outputs.clear()
+    site.collect()
+    assert site.there() == site.old and site.status("reco").collects_stopped == 4
+
+
+def test_no_removal_is_repeated_while_nothing_has_the_successor():
+    site = Redone()
+    site.hang_a_collect()
+    files = site.places[URL].files.copy()
+    site.lose(site.new)
+    for node in site.nodes.storage.values():
+        node.outputs.clear()
+    site.restart()
+    site.go_on()
+    assert site.there() == site.old
+    assert "put its files back" in site.engine.outputs.deliveries.alarms()[0].message
+    site.places[URL].files = files
+    site.go_on()
+    assert site.there() == site.new and site.is_at_rest()
+
+
+@pytest.mark.parametrize("third_is_lost", [False, True])
+def test_a_held_successor_that_is_superseded_passes_its_hold_on(third_is_lost):
+    site = Redone()
+    site.hang_a_collect()
+    site.redo("reco", range(4), "again", seconds=5_000)
+    site.lose(site.new)
+    site.go_on()
+    site.delete("fix", superseded=True)
+    site.restart()
+    site.wait(1_000)
+    assert not site.there() and site.is_held(site.new)
+    site.until(lambda: site.status("again").delivered == 4, 20_000)
+    site.lose(site.winners() if third_is_lost else set())
+    site.wait(2_000)
+    assert site.is_held(site.new) if third_is_lost else not site.copies()
+    site.unreplaced = True
+    site.collect(unreplaced=True)
+    assert not site.copies() and not site.catalog.campaign("reco").facts.holds
+
+
+def test_a_hold_passes_to_a_third_version_that_has_no_destination():
+    site = Redone()
+    site.hang_a_collect()
+    site.redo("reco", range(4), "again", seconds=5_000)
+    site.lose(site.new)
+    site.amend(remove=True)
+    site.go_on()
+    assert site.is_held(site.new)
+    site.settle()
+    site.wait(1_000)
+    assert len(site.kept("reco")) == 4 == len(site.copies()) and site.is_at_rest()
+
+
+@pytest.mark.parametrize("change", [{"url": OTHER}, {"remove": True}], ids=str)
+def test_a_removal_that_was_decided_goes_on_at_a_place_that_its_campaign_leaves(change):
+    site = Redone()
+    site.hang_a_collect()
+    message = site.amend(**change).message
+    assert "4 superseded outputs has begun" in message and "stops" not in message
+    site.restart()
+    site.wait(1_000)
+    assert site.is_held(site.new) and site.status("reco").ending == "complete"
+    site.lose(site.new)
+    site.go_on()
+    assert not site.there() and not site.status("reco").collects_stopped
+    assert site.there(OTHER) == site.new if "url" in change else site.is_held(site.new)
+    assert site.is_at_rest()
+
+
+def test_unreplaced_gives_up_a_removal_at_a_former_place_that_is_dead():
+    site = Redone()
+    site.hang_a_collect()
+    site.dead.add(URL)
+    site.amend(url=OTHER)
+    site.go_on()
+    assert site.is_held(site.new)
+    site.collect(unreplaced=True)
+    site.wait(1_000)
+    assert site.there(OTHER) == site.new and site.is_at_rest() and not site.copies()
+
+
+def test_unreplaced_does_not_end_the_hold_of_a_successor_that_has_yet_to_be_seen():
+    site = Redone()
+    site.holds = lambda order: isinstance(order, m.FindOutputs)
+    site.collect()
+    assert site.status("reco").state == "delivering"
+    site.lose(site.new)
+    site.collect(unreplaced=True)
+    site.go_on()
+    assert site.there() == site.new and site.is_at_rest()
+
+
+def test_a_restored_leader_goes_on_with_a_removal_that_its_backup_had_decided():
+    site = Redone()
+    site.hang_a_collect()
+    saved = site.back_up()
+    site.go_on()
+    site.restore(saved)
+    site.wait(2_000)
+    assert site.there() == site.new and site.is_at_rest() and not site.copies()
+
+
+def test_the_successors_that_are_held_at_once_are_bounded_by_their_bytes(monkeypatch):
+    site = Redone(tasks=12)
+    monkeypatch.setattr(holds, "BATCH_BYTES", 3 * site.catalog.campaign("fix").mean_output_bytes)
+    site.collect()
+    assert max(len(order.parcels) for order in site.orders_of("ReadBackOutputs")) <= 3
+    assert site.there() == site.new and site.is_at_rest()
+
+
+def test_a_successor_that_is_being_recalled_is_waited_for():
+    def carry_out(order):
+        if isinstance(order, m.ReadBackOutputs) and site.now < online_at:
+            attempts = [it.key.attempt for it in order.parcels]
+            return m.OrderDone(order.token, found=[False] * len(attempts), recalling=attempts)
+        return Redone.carry_out(site, order)
+
+    site = Redone()
+    site.carry_out, online_at = carry_out, site.now + 5_000
+    site.collect()
+    assert site.status("reco").uncollected == 4 and not site.engine.outputs.alarms()
+    site.wait(6_000)
+    assert site.there() == site.new and len(site.orders_of("ReadBackOutputs")) < 30
+
+
+def test_a_step_s_lost_successor_that_a_later_step_has_read_is_delivered_and_dropped_again():
+    site = Moving()
+    site.step("skim", "reco", destination=c.Destination(url=OTHER, path=OWN, drop=True))
+    site.step("sum", "skim")
+    site.settle()
+    site.redo("reco", range(4))
+    site.settle()
+    site.holds = lambda order: isinstance(order, m.RemoveFiles)
+    site.collect("skim")
+    site.places[OTHER].files.clear()
+    site.holds = lambda order: False
+    site.wait(2_000)
+    assert len(site.places[OTHER].files) == 4 and not site.kept("skim")
