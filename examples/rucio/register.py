@@ -10,6 +10,10 @@ from rucio.common.exception import DataIdentifierNotFound, ReplicaNotFound
 
 from carousel.client import Client
 
+# Rucio's stock permissions let no account delete a replica. In this state a replica is no longer
+# listed, and the reaper removes it from the catalogue.
+BEING_DELETED = "B"
+
 
 def replicas_of(entry, scope):
     """An output's id is never used again, and neither may a name in Rucio be."""
@@ -49,7 +53,7 @@ def apply(rucio, entry, known, rse, scope, dataset):
                 rucio.detach_dids(scope=scope, name=dataset, dids=[did])
             if entry.event == "collected":
                 with contextlib.suppress(ReplicaNotFound):
-                    rucio.delete_replicas(rse=rse, files=[did])
+                    rucio.update_replicas_states(rse=rse, files=[did | {"state": BEING_DELETED}])
     elif dids:
         attachment = {"scope": scope, "name": dataset, "dids": dids}
         rucio.attach_dids_to_dids(attachments=[attachment], ignore_duplicate=True)

@@ -17,7 +17,7 @@ FIX = ["--task", 0, "--yes", "--", "echo", "good", ">", "a"]
 
 
 class Rucio:
-    """It has the calls of the published client that the example makes."""
+    """It has the example's calls. Stock permissions allow no `delete_replicas`."""
 
     def __init__(self):
         self.replicas, self.dataset = {}, set()
@@ -26,8 +26,11 @@ class Rucio:
         assert self.replicas.keys().isdisjoint(file["name"] for file in files)
         self.replicas |= {file["name"]: file for file in files}
 
-    def delete_replicas(self, rse, files):
-        del self.replicas[files[0]["name"]]
+    def update_replicas_states(self, rse, files):
+        """A replica that is being deleted is no longer listed."""
+        (file,) = files
+        assert file["state"] == "B"
+        del self.replicas[file["name"]]
 
     def attach_dids_to_dids(self, attachments, ignore_duplicate):
         self.dataset |= {did["name"] for did in attachments[0]["dids"]}
