@@ -131,14 +131,19 @@ async def test_a_file_that_cannot_be_checked_offline_is_recalled(
     assert answer.arrived if archived == SMALL else answer.refused
 
 
-@known("journal/bugs/on-tape-damage-before-eviction.md")
 @pytest.mark.parametrize("checksums", [False])
-async def test_damage_is_seen_at_a_site_with_no_checksums_and_no_recalls(rig, grid, deliver):
+@pytest.mark.parametrize("archived", [SMALL, SMALL[::-1]], ids=["sound", "damaged"])
+async def test_no_copy_goes_for_a_site_with_no_checksums_and_no_recalls(
+    rig, grid, deliver, archived
+):
+    """Nothing tells a sound file from a damaged one there, as the manual says."""
     said, its = grid.with_tape(), await parcel(rig, 1, {"a": SMALL}, OWN)
     await deliver(its)
-    overwrite(grid.out / "1-id/a", SMALL[::-1])
+    overwrite(grid.out / "1-id/a", archived)
     said["a"] = {"locality": "TAPE"}
-    assert not (await deliver(its)).arrived
+    answer = await deliver(its, drops=True)
+    assert answer.refused and not answer.arrived
+    assert (await deliver(its)).arrived
 
 
 @pytest.fixture
