@@ -222,3 +222,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [xrootd-client](xrootd-client.md) | One client of XRootD's protocol, so that no program of XRootD gets a token |
 | [idle-channels](idle-channels.md) | Idle pilots, and a storage node's descriptors |
 | [cut-outputs](cut-outputs.md) | A failed process is harmless only if every task has it |
+| [collect-holds-successors](collect-holds-successors.md) | `collect` holds the successors, and its decision is final |
