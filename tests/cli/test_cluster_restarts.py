@@ -65,7 +65,8 @@ def under_load(folder, *options, timers=None, reads_once=True):
         local.wait_ready()
         carousel("inventory", "add", "cluster/raw.csv")
         command = ["sh", "-c", TICKETED, str(load.tickets), "{input}", ">", "{input_name}"]
-        carousel("submit", carousel.campaign("all", command, {"datasets": ["raw"]}, retries=0))
+        keys = {"retries": 0, "may_fail": ["rm:1"]}  # two tasks may reach for one ticket
+        carousel("submit", carousel.campaign("all", command, {"datasets": ["raw"]}, **keys))
         load.advance()
         yield load
         assert load.committed() < FILES

@@ -45,7 +45,8 @@ def test_failures_show_the_held_tasks_and_not_one_that_has_committed(browser, ca
     esac
     echo done > $CAROUSEL_OUTPUT/out
     """
-    carousel("submit", carousel.campaign("reco", ["sh", "-c", script], EVERY_FILE, retries=1))
+    keys = {"retries": 1, "may_fail": ["mkdir:1"]}
+    carousel("submit", carousel.campaign("reco", ["sh", "-c", script], EVERY_FILE, **keys))
     carousel("abandon", "reco", 2, 3, "--yes")
     carousel("wait", "reco", status=3)
     (tmp_path / "go").touch()

@@ -30,7 +30,7 @@ class Durations:
     first_retry_s: float = 1.5  # at least, from a failed attempt's start to the next one's
     probe_pause_s: float = 15  # a failing campaign's probes thin out to at least this
     # While results wait for their revision's usual list.
-    usual_look_s: float = 1  # between two looks at whether the wait is over
+    usual_look_s: float = 1  # at least, between two looks at whether the wait is over
     further_task_s: float = 3_600  # at most, from one sample until a further task starts
     second_host_s: float = 3_600  # at most, until a second host starts one
 

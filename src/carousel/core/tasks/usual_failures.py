@@ -12,6 +12,7 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -28,6 +29,8 @@ from carousel.protocol import excuses
 from carousel.protocol.worker import SAMPLE_TASKS, Ended, Result, Verdicts
 
 MAX_PLACED = 3  # attempts that other hosts may start and end with no sample
+MAX_COMPARED = 64  # workers, for one of those
+PAUSE_FRACTION = 1 / 16  # of the time since the last sample: the pause between two looks
 
 
 @dataclass(eq=False, slots=True)
@@ -145,7 +148,9 @@ class UsualFailures:
             del self._waits[queue.id, wait.revision]
             context.timers.cancel(self._look, wait)
             return
-        context.timers.set(context.now + context.durations.usual_look_s, self._look, wait)
+        least_s, most_s = context.durations.usual_look_s, context.durations.stall_s
+        pause_s = min(max(PAUSE_FRACTION * (context.now - wait.sampled_at), least_s), most_s)
+        context.timers.set(context.now + pause_s, self._look, wait)
         if wait.runs and not self._awaits_workers():
             self._seek_samples(wait, usual)
         elif wait.placed and wait.revision == campaign.revision:  # its only result runs again
@@ -223,7 +228,8 @@ class UsualFailures:
             return False
         if not (elsewhere or queue.ready_tasks() or may_repeat):
             return True
-        others = [it for it in self._workforce.suited(queue) if it.host.name not in usual.hosts]
+        suited = (it for it in self._workforce.suited(queue) if it.host.name not in usual.hosts)
+        others = list(islice(suited, MAX_COMPARED))
         able = [w for w in others if w.usable and w.load <= w.most and w.has(queue.needs, w.taken)]
         if elsewhere:
             is_queued = all(run.worker.load > run.worker.slots for run in elsewhere)

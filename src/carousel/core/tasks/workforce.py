@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator
+from itertools import chain
 
 from carousel.core.context import Context
 from carousel.core.interface import Peer
@@ -345,11 +346,15 @@ class Workforce:
         return any(worker.usable for worker in self.suited(queue))
 
     def suited(self, queue: TaskQueue) -> Iterator[Worker]:
-        """Yield the workers that could run the queue's tasks, with those that are briefly away."""
+        """Yield the workers that could run the queue's tasks, with those that are briefly away.
+        Idle ones come first.
+        """
         now, drained = self._context.now, self._context.catalog.site.drained_hosts
-        for worker in self._by_name.values():
-            stays = not worker.leaving and worker.host.name not in drained
-            if stays and worker.pool.name in queue.pools and worker.suits(queue, now):
+        pools = [self.pools[name] for name in sorted(queue.pools & self.pools.keys())]
+        idle = (worker for pool in pools for worker in pool.idle)
+        rest = (it for pool in pools for it in pool.workers.values() if it not in pool.idle)
+        for worker in chain(idle, rest):
+            if not worker.leaving and worker.host.name not in drained and worker.suits(queue, now):
                 yield worker
 
     def may_lack_workers_of(self, queue: TaskQueue) -> bool:
@@ -363,11 +368,10 @@ class Workforce:
         else those of the host with its last success. With no success, a few untried hosts will do.
         The last resort is an untried host on which other campaigns do well.
         """
-        now, able, breaker = (
-            self._context.now,
-            [w for w in self.suited(queue) if w.usable],
-            queue.breaker,
-        )
+        now, workers, breaker = self._context.now, self._by_name.values(), queue.breaker
+        able = [
+            w for w in workers if w.usable and w.pool.name in queue.pools and w.suits(queue, now)
+        ]
         untried = [worker for worker in able if worker.host.name not in breaker.losses]
         if breaker.won:
             hosts = breaker.proven - breaker.doubted
