@@ -1,5 +1,7 @@
 # Reading inputs in place
 
+*The symbolic link is now covered by a mount: see [read-only-inputs.md](read-only-inputs.md).*
+
 ## The problem
 
 A task's input is sent over TLS and written to scratch, even when the worker runs on the storage node's machine. That is 1.45 of

@@ -21,8 +21,10 @@ ODD = "a, $(echo b) `c` \"d\" 'e' \\"
 WORK = """
 import os, time
 AT_IMPORT = os.environ.get("CUDA_VISIBLE_DEVICES")
+def is_read_only(path):
+    return not path.is_symlink() and bool(os.statvfs(path).f_flag & os.ST_RDONLY)
 def run(task):
-    said = open("/release").read(), len(task.input.read_text()), task.input.is_symlink()
+    said = open("/release").read(), len(task.input.read_text()), is_read_only(task.input)
     (task.output / "said").write_text(" ".join(map(str, said)))
 def on_gpu(task):
     os.mkdir(lock := f"{os.environ['LOCKS']}/{AT_IMPORT}")
@@ -99,6 +101,15 @@ def test_a_failure_inside_and_a_missing_image_are_seen(carousel):
     carousel.client.wait(["cut", "none"], breaker_patience_s=0)
     assert "cat failed in a pipeline" in carousel("failures", "cut")
     assert "absent.sif" in carousel("failures", "none")
+
+
+def test_a_script_inside_reads_in_place(carousel):
+    script = """
+    [[ -f $CAROUSEL_INPUT && ! -L $CAROUSEL_INPUT && ! -w $CAROUSEL_INPUT ]]
+    cat "$CAROUSEL_INPUT" > "$CAROUSEL_OUTPUT/said"
+    """
+    submit(carousel, "reads", ["{script}", script], container="old", in_place=True)
+    assert said(carousel, "reads") == [CONTENT] * FILES
 
 
 def test_a_function_inside_reads_in_place_from_any_node(carousel):

@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import os
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -19,8 +20,10 @@ from tests.support.storage import flip
 
 pytestmark = needs_namespaces
 
-HARM = 'echo x >> "$f"; true > "$f"; chmod 0 "$f"; ln -L "$f" own && true > own'
+HARM = 'for x in "$f" "$c"; do echo x >> "$x"; true > "$x"; chmod 0 "$x"; touch "$x"'
+HARM += '; ln -L "$x" own && true > own; mount -o remount,rw "$x"; umount -l "$x"; done'
 HARM += '; mount -o remount,rw "$d"; umount -l "$d"; mv "$c" moved; rm -f "$c"; touch "$d/stray"'
+IS_THE_COPY = '[ "$f" -ef "$c" ] && [ ! -L "$f" ] || exit 9'
 
 
 def copy_in(site):
@@ -28,8 +31,8 @@ def copy_in(site):
     return path
 
 
-def assign(pilot, script, count=1):
-    script = f'f="$1"; c=$(readlink -f "$f"); d=$(dirname "$c"); {script}'
+def assign(pilot, script, count=1, copy=""):
+    script = f'f="$1"; c="{copy}"; d=$(dirname "$c"); {script}'
     words = "sh", "-c", script, str(pilot.folder), "{input}", ">", "x"
     pilot.assign(*words, count=count, in_place=True)
 
@@ -42,21 +45,36 @@ async def outcomes(pilot, count=1):
 @pytest.mark.parametrize("wrapper", [[], AS_USER, AS_ROOT], ids=["as it is", "user", "root"])
 async def test_no_command_can_change_the_copy_that_it_reads(pilot, site):
     before = (copy := copy_in(site)).stat()
-    assign(pilot, f'[ "$c" = "{copy}" ] || exit 9; {HARM}; cat "$f"', count=2)
+    assign(pilot, f'{IS_THE_COPY}; {HARM}; cat "$f"', 2, copy)
     assert await outcomes(pilot, 2) == [hashlib.sha256(CONTENT).digest()] * 2
     assert copy_in(site).stat().st_ctime_ns == before.st_ctime_ns and copy.read_bytes() == CONTENT
 
 
+@pytest.mark.parametrize("wrapper", [[], AS_USER], ids=["as it is", "user"])
+async def test_an_input_is_a_regular_file_and_leaves_no_mount_behind(pilot, site):
+    script = f'{IS_THE_COPY}; cd $(dirname "$f"); tar -cf - a | tar -xOf -; find . -type f'
+    assign(pilot, f"{script}; touch a.index; grep -c /in/0/a /proc/self/mounts", 3, copy_in(site))
+    assert await outcomes(pilot, 3) == [hashlib.sha256(CONTENT + b"./a\n1\n").digest()] * 3
+
+
+async def test_a_process_outside_the_task_sees_the_inputs_bytes_too(pilot):
+    wait = 'echo "$f" > "$0/new"; mv "$0/new" "$0/path"; until [ -e "$0/go" ]; do sleep 0.01; done'
+    assign(pilot, f"{wait}; echo")
+    await until((told := pilot.folder / "path").exists)
+    assert await asyncio.to_thread(Path(told.read_text().strip()).read_bytes) == CONTENT
+    (pilot.folder / "go").touch()
+    await outcomes(pilot)
+
+
 @pytest.mark.parametrize("flags", [["--slots", "4"]])
-async def test_a_busy_worker_reads_in_place_too(pilot):
-    pilot.assign(
-        "find", "{input}", "-type", "l", "-printf", "1", ">", "x", count=200, in_place=True
-    )
+async def test_a_busy_worker_reads_in_place_too(pilot, site):
+    words = "find", "{input}", "-samefile", str(copy_in(site)), "-printf", "1", ">", "x"
+    pilot.assign(*words, count=200, in_place=True)
     assert await outcomes(pilot, 200) == [hashlib.sha256(b"1").digest()] * 200
 
 
 async def test_a_shepherd_that_takes_an_attempt_over_guards_its_copy(pilot, site):
-    assign(pilot, f'renice -n 3 $PPID >&2; [ -L "$f" ] || exit 9; {HARM}; cat "$f"', count=4)
+    assign(pilot, f'renice -n 3 $PPID >&2; {IS_THE_COPY}; {HARM}; cat "$f"', 4, copy_in(site))
     assert await outcomes(pilot, 4) == [hashlib.sha256(CONTENT).digest()] * 4
     assert copy_in(site).read_bytes() == CONTENT
 
@@ -100,9 +118,9 @@ async def test_a_mount_goes_once_the_shepherd_has_other_work(pilot, site):
     assert await outcomes(pilot, 2) == [hashlib.sha256(b"\n").digest()] * 2
 
 
-async def test_a_function_cannot_keep_a_copy_open_for_later_tasks(pilot, tmp_path):
+async def test_a_function_cannot_keep_a_copy_open_for_later_tasks(pilot, site, tmp_path):
     (tmp_path / "reco.py").write_text(
-        "kept = []\ndef run(task):\n    assert task.input.is_symlink()\n"
+        f"kept = []\ndef run(task):\n    assert task.input.samefile('{copy_in(site)}')\n"
         "    kept.append(open(task.input)); (task.output / 'x').write_text(str(len(kept)))"
     )
     env = {"PYTHONPATH": str(tmp_path), "PATH": os.path.dirname(sys.executable)}

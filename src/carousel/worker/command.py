@@ -218,9 +218,10 @@ class CommandRunner:
             begin.sources = [self._staging.source(inputs[0], storage, payload.in_place)]
             self._send(job, shepherd, begin, storage)
             return shepherd
-        await (
-            self._staging.stage(inputs, storage, ask, payload.in_place) if is_first else ask(None)
-        )
+        if is_first:
+            await self._staging.stage(job.attempt, storage, ask, payload.in_place)
+        else:
+            await ask(None)
         if sent and self._sent and not (target := Path(begin.folder, "sent")).exists():
             await self._sent.lay_out(sent, target)
         shepherd.send(orders.Supplied())

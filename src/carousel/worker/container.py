@@ -1,7 +1,7 @@
 """Runs a campaign's commands inside its `container`, under Apptainer."""
 
 import os
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
@@ -25,19 +25,10 @@ class Container:
         self._options += ["--userns"] * (not may_use_setuid)
         self._options += [f"--home={home}"] * bool(home)  # it refuses that variable
         self._options += [_mount(SOFTWARE)] * os.path.isdir(SOFTWARE)
-        self._read_only: set[str] = set()
-
-    def show(self, inputs: Iterable[str]) -> bool:
-        """Bind from now on the buffers to which these inputs link. Say whether any is new."""
-        folders = {os.path.dirname(os.readlink(path)) for path in inputs if os.path.islink(path)}
-        are_new = not folders <= self._read_only
-        self._read_only |= folders
-        return are_new
 
     def around(self, order: Order, scratch: str) -> Order:
         """Return the order that runs this one inside, with each path as it is outside."""
-        mounts = [_mount(scratch), *(f"{_mount(path)},ro" for path in sorted(self._read_only))]
-        options = [*self._options, *["--nv"] * order.has_gpus, *mounts, "--pwd", order.cwd]
+        options = [*self._options, *["--nv"] * order.has_gpus, _mount(scratch), "--pwd", order.cwd]
         env = {x if x == "PATH" else PASSED_IN + x: value for x, value in order.env.items()}
         argv = ["apptainer", "--quiet", "exec", *options, self._image, *order.argv]
         return replace(order, argv=argv, env=env)

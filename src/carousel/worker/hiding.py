@@ -12,7 +12,7 @@ from carousel.worker.seccomp import PR_SET_NO_NEW_PRIVS
 
 CLONE_NEWNS, CLONE_NEWUSER = 0x2_0000, 0x1000_0000
 MS_RDONLY, MS_BIND, MS_REC, MS_SLAVE = 0x1, 0x1000, 0x4000, 0x8_0000
-MS_REMOUNT = 0x20
+MS_REMOUNT, MS_PRIVATE, MS_SHARED, MNT_DETACH = 0x20, 0x4_0000, 0x10_0000, 0x2
 LOCKED_FLAGS = os.ST_NOSUID | os.ST_NODEV | os.ST_NOEXEC  # a user namespace may not lift these
 CREATE_RULESET, ADD_RULE, RESTRICT_SELF, PATH_BENEATH = 444, 445, 446, 1  # on every architecture
 READ_FILE, REMOVE_DIR, REFER = 1 << 2, 1 << 4, 1 << 13  # the last two also govern renaming
@@ -57,11 +57,33 @@ def cover(paths: list[str], label: str) -> None:
             _mount(os.devnull, path, MS_BIND)
 
 
-def freeze(folder: str) -> None:
-    """Make a folder read-only to this process and its descendants. Call it only after `cover`."""
-    _mount(folder, folder, MS_BIND)
-    kept = os.statvfs(folder).f_flag & LOCKED_FLAGS
-    _mount("none", folder, MS_REMOUNT | MS_BIND | MS_RDONLY | kept)
+def freeze(folder: str, target: str) -> None:
+    """Show a folder read-only at `target`, which may be its own path. No later mount inside the
+    folder shows there. Call this and the next three only after `cover`.
+    """
+    bind(folder, target)
+    _mount("none", target, MS_PRIVATE)
+    kept = os.statvfs(target).f_flag & LOCKED_FLAGS
+    _mount("none", target, MS_REMOUNT | MS_BIND | MS_RDONLY | kept)
+
+
+def bind(source: str, target: str) -> None:
+    """The new mount is read-only if the source's mount is."""
+    _mount(source, target, MS_BIND)
+
+
+def detach(target: str) -> None:
+    """Unmount the target and all mounts below it. Files that are open stay so."""
+    check(_libc.umount2(os.fsencode(target), MNT_DETACH), f"unmount {target}")
+
+
+def share_mounts() -> None:
+    """Pass later mounts on to the namespaces that descendants make. None reaches the machine."""
+    _mount("none", "/", MS_REC | MS_SHARED)
+
+
+def is_read_only(path: str) -> bool:
+    return bool(os.statvfs(path).f_flag & os.ST_RDONLY)
 
 
 def disarm() -> None:

@@ -1,8 +1,11 @@
-"""Lets a command read staged copies where they lie, for a campaign with `in_place = true`.
+"""Lets a command read files where they lie: in a node's buffer, or in the worker's cache.
 
-Such an input is a symbolic link into a storage node's buffer. The shepherd mounts that folder
-read-only in its own namespace, which no command can undo. The node may delete a copy at any time,
-and empties it so that the cap holds. So an attempt counts only if its copies outlast the command.
+Such an input is first a link: a symbolic one to a staged copy, or a hard one to a cached file. For
+the time of the command, a read-only mount covers the link (see read_only.py). The shepherd also
+mounts the whole buffer read-only in its own namespace, which no command can undo.
+
+The node may delete a copy at any time, and empties it so that the cap holds. A cached file can be
+changed from outside. So an attempt counts only if all such files outlast the command unchanged.
 """
 
 import contextlib
@@ -18,43 +21,123 @@ from carousel.storage.wire import Reply
 from carousel.worker import hiding
 from carousel.worker.heritage import Heritage
 from carousel.worker.job import NoResult
+from carousel.worker.orders import Source
+from carousel.worker.read_only import ReadOnlyMounts
 
 UNUSED_S = 2.0  # after which a mount goes, since it keeps a stopped node's disk in use
 UNUSED_BY_READER_S = 600.0  # likewise, if the next task may want it again
 SETTLED = ".ok"  # a copy with any other ending is about to be renamed
+# An unchanged file is summed again after so many times as long as its last sum took, to find rot.
+TRUST_FACTOR = 100
+
+Stamp = tuple[int, int, int]  # a file's size, inode and time of last change
 
 
 class InPlace:
     def __init__(self, heritage: Heritage, may_mount: bool) -> None:
         self._heritage, self._may_mount = heritage, may_mount
-        self._mounting = threading.Lock()
-        self._stamps: dict[str, tuple[int, ...]] = {}  # of the present attempt's copies, by path
-        self._mounts: dict[str, float] = {}  # and when each was last used
+        self._lock = threading.Lock()  # inputs are linked on several threads
+        self._staged: dict[str, Stamp] = {}  # the present attempt's copies, by their own path
+        self._cached: dict[str, tuple[FileIO, Stamp]] = {}  # its cached files, by the input's path
+        self._trusted_until: dict[tuple[str, Stamp, int | None], float] = {}
+        self._buffers: dict[str, float] = {}  # that are mounted, and when each was last used
+        self._buffers_shown = 0
+        self._mounts: ReadOnlyMounts | None = None
+        self._shares_mounts = False
 
     def link(self, wanted: Input, found: Reply, path: str) -> bool:
         """Link `path` to the copy that its node has found, if that is in sight, safe and sound."""
         copy = os.fsdecode(found.path)
         with contextlib.suppress(OSError), self._opened(copy, wanted.size) as file:
-            if streams.adler32_of(os.dup(file.fileno())) == found.adler32:
-                with contextlib.suppress(FileNotFoundError):  # a spent input may lie there
-                    os.unlink(path)
+            if self._is_sound(copy, file, found.adler32):
+                _clear(path)
                 os.symlink(copy, path)
                 return True
-        self._stamps.pop(copy, None)
+        self._staged.pop(copy, None)
         return False
 
-    def take_over(self, inputs: list[Input], paths: Sequence[str]) -> None:
-        """Guard the copies to which another shepherd has linked these inputs."""
+    def link_cached(self, wanted: Input, source: Source, path: str) -> bool:
+        """Link `path` to a cached file, if that can be mounted and is sound."""
+        if not self._may_mount:
+            return False
+        _clear(path)
+        with contextlib.suppress(OSError), contextlib.ExitStack() as undo:
+            os.link(source.path, path, follow_symlinks=False)
+            undo.callback(os.unlink, path)  # or the next fetch would write into the cache
+            stamp = _stamp(file := undo.enter_context(FileIO(path)))
+            is_whole = stamp[0] == wanted.size and not os.path.islink(path)
+            if is_whole and self._is_sound(source.path, file, source.adler32):
+                self._cached[path] = file, stamp
+                undo.pop_all()
+        return path in self._cached
+
+    def share_mounts(self) -> None:
+        """Let later mounts reach a container that starts after this call, and outlives its task."""
+        if self._may_mount and not self._shares_mounts:
+            with self._heritage.mounting():
+                hiding.share_mounts()
+            self._shares_mounts = True
+
+    def show(self, folder: str, inputs: list[Input], paths: Sequence[str]) -> bool:
+        """Mount over the inputs that are links, also if another shepherd has made the links.
+
+        Return whether a buffer has been made read-only since the last call. A container that is
+        running may still be able to write there.
+        """
+        if not self._may_mount:
+            return False
+        staged = []
+        for wanted, path in zip(inputs, paths, strict=True):
+            if os.path.islink(path):
+                staged.append(path)
+                self._take_over(os.readlink(path), wanted.size)
+            elif path not in self._cached and os.stat(path).st_nlink > 1:
+                self._cached[path] = (file := FileIO(path)), _stamp(file)
+        if staged or self._cached:
+            self._mounts = ReadOnlyMounts(folder)
+            try:
+                with self._heritage.mounting():
+                    self._mounts.add(list(self._cached), staged)
+            except OSError:
+                self._check_staged()  # a copy that has gone is no fault of this worker's
+                raise
+        before, self._buffers_shown = self._buffers_shown, len(self._buffers)
+        return self._buffers_shown > before
+
+    def check(self) -> None:
+        """Remove the mounts. Raise NoResult if a file has changed under the command, whatever the
+        command has made of it.
+        """
+        mounts, self._mounts = self._mounts, None
+        self._check_staged()
+        while self._cached:
+            path, (file, stamp) = self._cached.popitem()
+            with file:
+                if _stamp(file) != stamp:
+                    raise NoResult("worker", "a cached input changed on the worker's disk", path)
+        if mounts:
+            with self._heritage.mounting():
+                mounts.remove()
+
+    def drop_unused_mounts(self, reads_in_place: bool) -> None:
+        """Have the shepherd replaced if it has one. Unmounting would not do: the disk below stays
+        mounted here, if the machine has unmounted it meanwhile.
+        """
+        patience_s = UNUSED_BY_READER_S if reads_in_place else UNUSED_S
+        for folder, used_at in self._buffers.items():
+            is_used = folder in map(os.path.dirname, self._staged)
+            if not is_used and time.monotonic() > used_at + patience_s:
+                self._heritage.spoil()
+
+    def _take_over(self, copy: str, size_bytes: int) -> None:
         try:
-            for wanted, path in zip(inputs, paths, strict=True):
-                if os.path.islink(path):
-                    self._opened(os.readlink(path), wanted.size).close()
+            if copy not in self._staged:
+                self._opened(copy, size_bytes).close()
         except OSError as error:
             raise NoResult("input", "input gone", str(error)) from None
 
-    def check(self) -> None:
-        """Raise NoResult if a copy has changed under the command, whatever that has made of it."""
-        stamps, self._stamps = self._stamps, {}
+    def _check_staged(self) -> None:
+        stamps, self._staged = self._staged, {}
         for copy, stamp in stamps.items():
             # A client of a shared file system may answer a bare `stat` from its cache.
             with contextlib.suppress(OSError), FileIO(copy) as file:
@@ -62,35 +145,44 @@ class InPlace:
                     continue
             raise NoResult("input", "input gone", f"{copy} was removed or changed during the task")
 
-    def drop_unused_mounts(self, reads_in_place: bool) -> None:
-        """Have the shepherd replaced if it has one. Unmounting would not do: the disk below stays
-        mounted here, if the machine has unmounted it meanwhile.
-        """
-        patience_s = UNUSED_BY_READER_S if reads_in_place else UNUSED_S
-        for folder, used_at in self._mounts.items():
-            is_used = folder in map(os.path.dirname, self._stamps)
-            if not is_used and time.monotonic() > used_at + patience_s:
-                self._heritage.spoil()
+    def _is_sound(self, path: str, file: FileIO, adler32: int | None) -> bool:
+        """Compare the file's sum, unless this shepherd has done so lately and it is unchanged."""
+        key, began = (path, _stamp(file), adler32), time.monotonic()
+        if began < self._trusted_until.get(key, 0):
+            return True
+        if streams.adler32_of(os.dup(file.fileno())) != adler32:
+            return False
+        with self._lock:
+            now = time.monotonic()
+            trusted = {each: until for each, until in self._trusted_until.items() if until > now}
+            self._trusted_until = trusted | {key: now + TRUST_FACTOR * (now - began)}
+        return True
 
     def _opened(self, copy: str, size_bytes: int) -> FileIO:
         """Open a copy through a mount that takes no write, and note how it stands."""
         if not (self._may_mount and copy.endswith(SETTLED)):
             raise OSError(f"{copy} cannot be read in place")
-        with self._mounting:
-            folder, is_writable = os.path.dirname(copy), not os.statvfs(copy).f_flag & os.ST_RDONLY
+        with self._lock:
+            folder, is_writable = os.path.dirname(copy), not hiding.is_read_only(copy)
             if is_writable:
                 with self._heritage.mounting():
-                    hiding.freeze(folder)
-            if is_writable or folder in self._mounts:
-                self._mounts[folder] = time.monotonic()
+                    hiding.freeze(folder, folder)
+            if is_writable or folder in self._buffers:
+                self._buffers[folder] = time.monotonic()
         file = FileIO(copy)
-        self._stamps[copy] = stamp = _stamp(file)
+        self._staged[copy] = stamp = _stamp(file)
         if stamp[0] != size_bytes:
             file.close()
             raise OSError(f"{copy} has changed in size")
         return file
 
 
-def _stamp(file: FileIO) -> tuple[int, ...]:
+def _clear(path: str) -> None:
+    with contextlib.suppress(FileNotFoundError):  # a spent input may lie there
+        os.unlink(path)
+
+
+def _stamp(file: FileIO) -> Stamp:
+    """The time of the inode's last change is left out, since each new link changes it."""
     found = os.fstat(file.fileno())
-    return found.st_size, found.st_ino, found.st_mtime_ns, found.st_ctime_ns
+    return found.st_size, found.st_ino, found.st_mtime_ns

@@ -86,7 +86,7 @@ class Source(msgspec.Struct, array_like=True, gc=False):
     url: str = ""
     path: str = ""
     adler32: int | None = None  # that the copy must have: its node's, and never one read back here
-    in_place: bool = False  # link to the node's own file, or else do without
+    in_place: bool = False  # link to the file; or else copy a cached one, and leave a node's
 
 
 class Begin(_Message):

@@ -118,10 +118,13 @@ class Shepherd:
         self._check_fitness()
         order = program.order(begin.folder, values, call, go.gpus)
         order.may_halt = attempt.number < HALTED_ATTEMPTS
+        has_new_buffer = self._in_place.show(begin.folder, attempt.inputs, values.inputs)
         self._wrap, lacks_binds = None, False
         if container := program.container:
             self._wrap = partial(container.around, scratch=os.path.dirname(begin.folder))
-            lacks_binds = container.show(values.inputs)
+            lacks_binds = has_new_buffer
+            if call.function:
+                self._in_place.share_mounts()
         if call.function and not self._resident:
             self._resident = Resident(call.function, begin.folder, self._flock)
         elif self._resident:  # a task must not keep failing for what earlier ones have left
@@ -162,8 +165,6 @@ class Shepherd:
                     came = list(threads.map(self._get, *work))
             else:
                 came = list(map(self._get, *work))
-        elif self._programs[begin.attempt.campaign].payload.in_place:
-            self._in_place.take_over(begin.attempt.inputs, values.inputs)
         waits, go = begin.waits or None in came, None
         self._has_spoken = waits or not begin.terse
         if self._has_spoken:
@@ -182,6 +183,8 @@ class Shepherd:
                 return found.adler32 if found and self._in_place.link(wanted, found, path) else None
             return self._transfers.fetch(wanted, source.url, path)
         if source and source.path:
+            if source.in_place and self._in_place.link_cached(wanted, source, path):
+                return source.adler32
             # A copy rather than a link: a command may write to its inputs.
             with contextlib.suppress(OSError):
                 streams.copy_over(Path(source.path), Path(path))

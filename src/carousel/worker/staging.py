@@ -8,9 +8,12 @@ from contextlib import AsyncExitStack
 from functools import partial
 from pathlib import Path
 
-from carousel.protocol.worker import Input
+from msgspec.structs import replace
+
+from carousel.protocol.worker import Attempt, Input
 from carousel.storage.client import SMALL_BYTES, StorageClient
-from carousel.worker import fullness
+from carousel.waits import in_thread
+from carousel.worker import fullness, writeback
 from carousel.worker.cache import Cache
 from carousel.worker.inputs import for_each
 from carousel.worker.job import INPUT_PATIENCE_S
@@ -18,6 +21,7 @@ from carousel.worker.orders import Fetched, Source
 from carousel.worker.sharing import WORTH_SHARING_BYTES, SharedFetches
 
 OUT_OF_SIGHT_S = 60.0  # for which a node's copies are fetched, once one could not be read in place
+COPIED_BYTES = 1 << 20  # a cached file up to this size costs less to copy than to mount
 
 log = logging.getLogger(__name__)
 
@@ -44,7 +48,7 @@ class Staging:
             if (source := sources[place]) and source.path:
                 # It may have rotted, or a site's cleaner may have removed it.
                 log.warning("the cache has lost %r, which is fetched again", inputs[place].path)
-                self.cache.reject(inputs[place], source)
+                self.cache.reject(inputs[place], replace(source, in_place=False))
             elif source and source.in_place:
                 if (node := inputs[place].node) not in self._out_of_sight_until:
                     log.info("an input on %s cannot be read in place, and is fetched", node)
@@ -57,9 +61,10 @@ class Staging:
         return plain and wanted.size < WORTH_SHARING_BYTES and not self.cache.has(wanted)
 
     async def stage(
-        self, inputs: list[Input], storage: StorageClient, ask: Ask, in_place: bool
+        self, attempt: Attempt, storage: StorageClient, ask: Ask, in_place: bool
     ) -> None:
         """Return once the inputs are in the attempt's folder, and no other attempt copies them."""
+        inputs = attempt.inputs
         # Small ones travel in the client's batches, which need no connection of their own.
         sources = [
             self.source(x, storage, in_place) if x.size > SMALL_BYTES and not x.part else None
@@ -68,7 +73,13 @@ class Staging:
 
         async def hold(place: int) -> None:
             held = self.cache.hold(inputs[place], partial(self._load, inputs[place], storage))
-            sources[place] = await holds.enter_async_context(held) or sources[place]
+            if cached := await holds.enter_async_context(held):
+                sources[place] = replace(cached, in_place=is_read_only(inputs[place]))
+
+        def is_read_only(wanted: Input) -> bool:
+            """A task's own file stays writable, however many other campaigns happen to read it."""
+            is_shared = self.cache.is_reread(wanted, attempt.campaign, attempt.task)
+            return wanted.size > COPIED_BYTES and (in_place or is_shared)
 
         async def fetch(neighbours: Source | None) -> Source:
             fetched = await ask([neighbours, *sources[1:]] if neighbours else sources)
@@ -89,7 +100,10 @@ class Staging:
         # A site's cleaner may have removed an idle worker's empty folder, and those above it.
         (path := next(self._names)).parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         try:
-            return Source("", str(path), await storage.fetch_to(wanted, path, INPUT_PATIENCE_S))
+            adler32 = await storage.fetch_to(wanted, path, INPUT_PATIENCE_S)
+            if wanted.size > COPIED_BYTES:  # of those who mount it, one would hear of a lost write
+                await in_thread(partial(writeback.flush, str(path)))
+            return Source("", str(path), adler32)
         except BaseException:
             fullness.look(str(path.parent))
             path.unlink(missing_ok=True)

@@ -1,0 +1,160 @@
+"""Tasks read a campaign's shared inputs where the worker has cached them, and can harm none."""
+
+import asyncio
+import os
+import sys
+import zlib
+from pathlib import Path
+
+import pytest
+
+from carousel.protocol.shell import FUNCTION
+from carousel.protocol.worker import Input
+from carousel.worker import in_place, staging
+from carousel.worker.heritage import Heritage
+from carousel.worker.job import Job
+from carousel.worker.orders import Source
+from tests.support.batch_systems import installed
+from tests.support.bench import WAITS, needs_namespaces
+from tests.support.images import make_image
+from tests.support.payloads import attempt, payload
+from tests.support.sites import until
+
+pytestmark = needs_namespaces
+
+DARK = b"dark"
+HARM = 'f="$0"; echo x >> "$f"; true > "$f"; chmod 0 "$f"; touch "$f"; ln "$f" own && true > own'
+HARM += '; mount -o remount,rw "$f"; umount -l "$f"; rm -f "$f"; cat "$f"'
+WORK = """
+import os
+def run(task):
+    mode = "ro" if os.statvfs(task.input).f_flag & os.ST_RDONLY else "rw"
+    (task.output / "x").write_text(f"{task.input.read_text()} {mode} {os.getpid()}")
+"""
+
+
+@pytest.fixture
+async def hot(bench, tmp_path, monkeypatch):
+    """Give a shared input that one task has read, on a worker that makes mounts."""
+    monkeypatch.setattr(staging, "COPIED_BYTES", 1)
+    (secrets := tmp_path / "secrets").mkdir()
+    await bench.runner.hide(secrets)
+    hot = bench.storage.stage(DARK, shared=True)
+    await bench.run("echo", ">", "x", inputs=[hot])
+    return hot
+
+
+def cached(bench) -> Path:
+    (path,) = bench.scratch.glob("*/cached-*")
+    return path
+
+
+async def shell(bench, hot, script: str) -> bytes:
+    return (await bench.run("sh", "-c", script, "{input}", ">", "x", inputs=[hot]))["x"]
+
+
+async def test_tasks_share_the_cached_file_itself_and_none_can_change_it(bench, hot):
+    before = cached(bench).stat()
+    script = f'[ "$0" -ef {cached(bench)} ] && [ ! -L "$0" ] || exit 9; {HARM}'
+    assert await asyncio.gather(*(shell(bench, hot, script) for _ in range(6))) == [DARK] * 6
+    after = cached(bench).stat()
+    assert (after.st_mtime_ns, after.st_mode) == (before.st_mtime_ns, before.st_mode)
+    assert bench.storage.fetches[hot.copy] == 1
+
+
+async def test_a_tasks_own_input_stays_writable_when_other_campaigns_read_it_too(bench, hot):
+    for number in (11, 12, 13):
+        words = "sh", "-ec", 'echo >> "$0"; mv "$0" "$1"', "{input}", "{output}/x"
+        job = Job(attempt(number, hot, campaign=number), payload(*words, campaign=number))
+        (await bench.runner.run(job, bench.storage)).discard()
+        assert bench.storage.outputs[number] == {"x": DARK + b"\n"}
+    assert bench.storage.fetches[hot.copy] == 1
+
+
+async def test_a_worker_that_makes_no_mounts_gives_each_task_a_copy(bench, monkeypatch):
+    monkeypatch.setattr(staging, "COPIED_BYTES", 1)
+    hot = bench.storage.stage(DARK, shared=True)
+    for _ in range(3):
+        assert await shell(bench, hot, 'cat "$0" && echo spoilt > "$0"') == DARK
+    assert bench.storage.fetches[hot.copy] == 1
+
+
+@pytest.mark.parametrize("harm", ["written", "cut", "replaced", "removed"])
+async def test_a_cached_file_that_has_changed_is_fetched_again(bench, hot, harm):
+    assert await shell(bench, hot, 'cat "$0"') == DARK
+    path = cached(bench)
+    if harm in ("replaced", "removed"):
+        path.unlink()
+    if harm != "removed":
+        path.write_bytes(b"dar" if harm == "cut" else b"dirk")
+    for _ in range(3):
+        assert await shell(bench, hot, 'cat "$0"') == DARK
+    assert cached(bench).read_bytes() == DARK and bench.storage.fetches[hot.copy] == 3
+
+
+@pytest.mark.parametrize("end", ["true", "false"])
+async def test_a_change_during_the_task_voids_the_attempt(bench, hot, end):
+    words = "sh", "-c", f"{WAITS}; cat {{input}}; {end}", ">", "x"
+    failing = asyncio.create_task(bench.fail(*words, inputs=[hot]))
+    await until(bench.pids.exists)
+    cached(bench).write_bytes(b"dirk")
+    bench.pids.with_suffix(".go").touch()
+    assert (await failing).outcome == "worker"
+
+
+async def test_an_eviction_does_not_disturb_a_task(bench, hot):
+    reading = asyncio.create_task(shell(bench, hot, f'({WAITS}) >&2; cat "$0"'))
+    await until(bench.pids.exists)
+    await bench.run("echo", ">", "x", inputs=[bench.storage.stage(bytes(99), shared=True)])
+    assert cached(bench).stat().st_size == 99
+    bench.pids.with_suffix(".go").touch()
+    assert await reading == DARK
+
+
+async def test_a_shepherd_that_takes_an_attempt_over_guards_the_cached_file(bench, hot):
+    for _ in range(3):
+        assert await shell(bench, hot, f"renice -n 3 $PPID >&2; {HARM}") == DARK
+    assert bench.storage.fetches[hot.copy] == 1
+
+
+async def test_no_mount_stays_behind_even_if_the_command_moves_its_inputs(bench, hot):
+    script = "wc -l < /proc/self/mounts; mv ../in/0 ../in/moved"
+    assert len({await shell(bench, hot, script) for _ in range(3)}) == 1
+
+
+@pytest.mark.parametrize("is_inside", [False, True], ids=["bare", "in a container"])
+async def test_a_function_that_stays_up_gets_each_tasks_mount(bench, hot, tmp_path, is_inside):
+    (tmp_path / "work.py").write_text(WORK)
+    keys = {"env": {"PYTHONPATH": str(tmp_path), "PATH": f"{sys.base_prefix}/bin"}}
+    if is_inside:
+        keys["env"]["APPTAINER_BIND"] = f"{sys.base_prefix},/lib,{tmp_path}/work.py"
+        keys["env"]["APPTAINER_NO_MOUNT"] = "tmp,cwd"
+        keys["container"] = installed("apptainer") and make_image(tmp_path / "image", "")
+    said = {(await bench.run(FUNCTION, "work:run", inputs=[hot], **keys))["x"] for _ in range(3)}
+    assert len(said) == 1 and said.pop().startswith(DARK + b" ro ")
+
+
+def test_a_file_is_summed_once_and_again_when_that_is_due(tmp_path, monkeypatch):
+    clock, sums, adler32_of = [0.0], [], in_place.streams.adler32_of
+
+    def slow_sum(descriptor: int) -> int:
+        clock[0] += 1
+        sums.append(adler32_of(descriptor))
+        return sums[-1]
+
+    def links() -> bool:
+        source = Source("", str(path), zlib.adler32(DARK), True)
+        wanted = Input(1, 1, "s1", len(DARK), True)
+        is_linked = reader.link_cached(wanted, source, str(tmp_path / "input"))
+        reader.check()
+        return is_linked
+
+    monkeypatch.setattr(in_place.streams, "adler32_of", slow_sum)
+    monkeypatch.setattr(in_place, "time", type("Clock", (), {"monotonic": lambda: clock[0]}))
+    (path := tmp_path / "cached").write_bytes(DARK)
+    reader, before = in_place.InPlace(Heritage([], False), True), path.stat()
+    assert links() and links() and len(sums) == 1
+    path.write_bytes(b"dirk")  # as rot does, with no trace in the inode
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+    clock[0] += in_place.TRUST_FACTOR
+    assert not links() and not (tmp_path / "input").exists()
