@@ -1138,3 +1138,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [delete-during-last-fsync-ends-node](delete-during-last-fsync-ends-node.md) | A delete during the last fsync of a recall ended the storage node |
 | [dropped-status-commits-cut](dropped-status-commits-cut.md) | A dropped status, a caught crash or `\| head` committed a cut output |
 | [late-removal-takes-last-version](late-removal-takes-last-version.md) | A removal that landed late took a task's last version |
+| [in-place-archives-a-link](in-place-archives-a-link.md) | With `in_place`, `tar` committed a link in place of its input |
