@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.live_steps import RUNS, parent, start, step
+from tests.support.live_steps import RUNS, parent, reco, start, step
 
 FIRST, ALL, MEANT = (["cat", f"{{{key}}}", ">", "x"] for key in ("input", "inputs", "input0"))
 ADVICE = "Write {inputs} for them all"
@@ -70,3 +70,13 @@ def test_each_pattern_of_a_step_must_match(carousel):
     on_tape = carousel.campaign("typo", ALL, {"datasets": "[^a]"})
     assert "write [!a]" in carousel("submit", on_tape, status=2)
     step(carousel, "typo", "made", files=["line*", "[!x]og"])
+
+
+def test_a_step_that_came_with_its_parent_is_held_for_such_a_pattern(carousel):
+    inputs = {"outputs_of": "both", "group_by": "all", "files": ["line*", "lgo*"]}
+    files = [carousel.campaign("both", reco("good"), {"datasets": "*"})]
+    carousel("submit", *files, carousel.campaign("late", ALL, inputs))
+    assert "matches 'lgo*'" in carousel("wait", "late", status=3)
+    assert "matches files" in carousel("amend", "late", "--drop-pattern=line*", status=2)
+    carousel("amend", "late", "--drop-pattern=lgo*")
+    carousel("wait", "late")

@@ -1,5 +1,6 @@
 """Trials of productions: steps on top of a random site, with redos, under the same faults."""
 
+import shlex
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass, field
@@ -612,7 +613,11 @@ class ProductionTrial(Trial):
             if campaign.step and campaign.reads_tape:  # its others must come back by themselves
                 reader = leader.engine.scheduler.production.readers[campaign.id]
                 rows = reader.follower.hopeless().tolist()
-            if campaign.step and rows and row.state != "cancelled":
+            if drop := next((x for x in row.why.commands if "--drop-pattern" in x), None):
+                _, _, step, *options = shlex.split(drop)
+                change = c.SettingsChange(drop_patterns=[it.partition("=")[2] for it in options])
+                order(c.Amend(campaign=step, settings=change))
+            elif campaign.step and rows and row.state != "cancelled":
                 redo = c.Redo(
                     campaign=row.name, name=f"redo{next(self._names)}", missing_inputs=True
                 )

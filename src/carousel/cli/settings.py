@@ -36,6 +36,7 @@ Retries = Annotated[int | None, _option("Further attempts after a failure.", "N"
 MaxRunning = Annotated[int | None, _option("Attempts at a time; 0 for no limit.", "N")]
 FilesPerTask = Annotated[int | None, _option("A step may cut its groups to this size.", "N")]
 BytesPerTask = Annotated[Text, _option("Likewise.", "SIZE")]
+DropPattern = Annotated[list[str] | None, _option("A step's, that matches nothing.", "PATTERN")]
 FinalCodes = Annotated[Text, _option("They hold a task at once; or `none`.", "N,N")]
 TemporaryCodes = Annotated[Text, _option("They use no retry; or `none`.", "N,N")]
 MemoryGrowth = Annotated[float | None, _option("For a task that ran out of memory.", "FACTOR")]

@@ -191,6 +191,7 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     # These two are those of the `Reading` of a step with `group_by`.
     files_per_task: FilesPerTask | None = None
     bytes_per_task: BytesPerTask | None = None
+    drop_patterns: list[str] = []  # of a step's `files`; each must have matched nothing
 
 
 class Command(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag=True):

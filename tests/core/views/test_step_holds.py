@@ -119,7 +119,7 @@ def test_a_group_with_no_room_to_wait_is_held(remedy):
     assert sum(sizes(site)) == 30 and (len(sizes(site)) > 1) == (remedy == "limit")
 
 
-def test_a_step_in_which_an_earlier_release_cut_a_group_goes_on():
+def test_a_step_in_which_an_earlier_release_cut_a_group_goes_on_and_says_so():
     site = making([1_000, 600, 600], seconds=[1, 2_000, 2_000], estimate_s=2_000)
     site.step("total", "reco", ALL)
     total = site.catalog.campaign("total")
@@ -128,7 +128,7 @@ def test_a_step_in_which_an_earlier_release_cut_a_group_goes_on():
     assert total.step.closure.values.tolist() == [CUT]
     site.restart()
     site.settle()
-    assert sizes(site) == [600, 600, 1_000]
+    assert sizes(site) == [600, 600, 1_000] and "partial" in site.status("total").why.message
 
 
 @pytest.mark.parametrize("name", ["reco", "each"])

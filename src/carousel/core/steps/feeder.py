@@ -21,6 +21,7 @@ from carousel.core.context import Context
 from carousel.core.interface import Commit
 from carousel.core.steps import cascade
 from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
+from carousel.core.steps.matches import Matches
 from carousel.core.steps.raw import Follower
 from carousel.core.steps.selection import Chosen, Selection
 from carousel.core.steps.shared_files import SharedFiles
@@ -291,9 +292,18 @@ class RawFeeder(Feeder):
     outputs. The window takes only tasks that have both, so it cannot fill with some that wait.
     """
 
-    def __init__(self, follower: Follower, *feeding: Any) -> None:
+    def __init__(self, follower: Follower, matches: Matches, *feeding: Any) -> None:
         super().__init__(*feeding)
-        self._follower = follower
+        self._follower, self._matches = follower, matches
+        self._holds_all = False  # because a pattern has matched nothing
+
+    def advance(self) -> None:
+        if self._holds_all and not self._matches.unmatched:
+            self._follower.superseded()
+            self._follower.consider(None)
+        self._holds_all = bool(self._matches.unmatched)
+        if not self._matches.searching:
+            super().advance()
 
     def offer(self, rows: Ints) -> None:
         super().offer(self._queues.with_files(self._queue, rows))
@@ -314,6 +324,7 @@ class RawFeeder(Feeder):
     def _take_in(self, rows: Ints) -> None:
         misfits, most = set(self._note_sources(rows)), self._selection.most_files
         for row in rows.tolist():
-            if len(self._sources.get(row, ())) + len(self._campaign.inputs(row)) > most:
+            files = len(self._sources.get(row, ())) + len(self._campaign.inputs(row))
+            if files > most or self._holds_all:
                 misfits.add(row)
         self._follower.hold(sorted(misfits))

@@ -33,6 +33,7 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import distinct
 from carousel.core.steps import cascade
 from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
+from carousel.core.steps.matches import Matches
 from carousel.core.steps.selection import Selection, size_of
 
 MAX_OPEN_TASKS = 100_000  # no more are formed ahead of the workers
@@ -83,6 +84,7 @@ class Former:
         self._context, self._campaign, self._step = context, campaign, step
         self._selection, self._listings = chooser, files
         self._versions = step.parent.versions
+        self.matches = Matches(context, campaign, chooser, files)
         self._seen = Column(np.uint8)  # by key: GATHERED, PASSED or 0
         self._arrived: list[int] = []  # keys of outputs that may be new
         self._cursor: int | None = 0  # the next key of a search for those that did not arrive
@@ -227,10 +229,12 @@ class Former:
             self._scatter()
         if (reading := campaign.spec.outputs_of) and reading is not self._selection.reading:
             self._selection.configure(reading)  # its owner may have amended the rules
+            self.matches.configure()
             self._scatter()
         if self._split is None and not campaign.ended:
             self._split = self._split_spans()
         more = not all(member.ended for member in parent.family)
+        self.matches.advance(parent, parent_has_ended=not more)
         may_start = not (campaign.facts.growing or self._full or cascade.spent(campaign))
         if (more or self._split) and may_start:
             context.record(r.Growing(context.now, campaign.id, True))
@@ -246,6 +250,9 @@ class Former:
             if not (self.caught_up or self._reading):
                 context.wake(context.now)
         last = self.has_all = not more and self.caught_up
+        if self._may_lack_files(last):
+            self._record()
+            return
         if last and not any(redo.left_undone for redo in parent.family[1:]):
             self._groups = {span: _Group() for span in self._split or ()} | self._groups
             self._finish(list(self._groups))
@@ -256,6 +263,12 @@ class Former:
         self._record()
         if self._full or (last and not self._groups):
             context.record(r.Growing(context.now, campaign.id, False))
+
+    def _may_lack_files(self, last: bool) -> bool:
+        """Say whether groups are to wait, since a pattern may prove to be misspelt."""
+        if last:
+            return self.matches.searching or bool(self.matches.unmatched)
+        return self.matches.in_doubt and self._selection.group_by == "all"
 
     def _take_in(self) -> None:
         arrived, self._arrived = np.fromiter(dict.fromkeys(self._arrived), np.int32), []
@@ -301,6 +314,7 @@ class Former:
         for key, start in zip(keys.tolist(), starts, strict=True):
             span = range(start, start + width)
             chosen = selection.of(known[key])
+            self.matches.note(known[key])
             files, size_bytes = len(chosen), size_of(chosen)
             self._stirred[span] = None
             if not files:

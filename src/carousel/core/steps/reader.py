@@ -33,7 +33,8 @@ class Reader:
         self.former = Former(context, campaign, step, selection, self.listings)
         self.follower = Follower(context, entrance, self.queue, step) if step.raw else None
         feeding = context, queues, self.queue, step, selection, self.listings
-        self.feeder = RawFeeder(self.follower, *feeding) if self.follower else Feeder(*feeding)
+        follower, matches = self.follower, self.former.matches
+        self.feeder = RawFeeder(follower, matches, *feeding) if follower else Feeder(*feeding)
         self.queue.find_inputs_with(self.feeder.inputs)
 
     def rows_reading(self, keys: Ints) -> Ints:

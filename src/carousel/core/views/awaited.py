@@ -47,6 +47,8 @@ class Awaited:
             if (hold := step_holds.hold_of(self._of, queue)) and hold.stops and hold.why == reason:
                 may_end = hold.for_room and self._may_gain_output_room(queue)
                 return Wait(reason, stalled=True, held=not may_end)
+            if cuts := step_holds.earlier_cuts(self._of, queue):
+                return Wait(replace(reason, message=reason.message + cuts))
             stalled = self._stalls.stalled(queue, reason)
             return Wait(reason, stalled, stalled and self._is_laden(queue, reason))
         if not (chain := self._standing_chain(queue)):

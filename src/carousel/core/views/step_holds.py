@@ -3,6 +3,7 @@
 A hold is derived from the present state and never stored. It ends as soon as its cause does.
 """
 
+import shlex
 from typing import NamedTuple
 
 from carousel.core.steps.reader import Reader
@@ -10,6 +11,8 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.observed import Observed
 from carousel.protocol.status import Why
 from carousel.units import count
+
+MAX_PATTERNS_SHOWN = 5
 
 
 class Hold(NamedTuple):
@@ -23,7 +26,28 @@ def hold_of(of: Observed, queue: TaskQueue) -> Hold | None:
     reader = of.production.readers.get(queue.id)
     if not reader or queue.campaign.ended:
         return None
-    return _too_many_files(reader) or _too_little_room(reader)
+    return _unmatched_pattern(reader) or _too_many_files(reader) or _too_little_room(reader)
+
+
+def earlier_cuts(of: Observed, queue: TaskQueue) -> str:
+    """Return a clause for a step that has ended, if release 0.5.0 cut a group with no limit."""
+    reader = of.production.readers.get(queue.id)
+    if reader and reader.former.was_cut_unasked and queue.campaign.ended:
+        return "; an earlier release may have cut its groups into tasks with partial results"
+    return ""
+
+
+def _unmatched_pattern(reader: Reader) -> Hold | None:
+    if not (patterns := reader.former.matches.unmatched[:MAX_PATTERNS_SHOWN]):
+        return None
+    name = reader.campaign.name
+    message = (
+        f"no output of {reader.step.parent.name} has a file that matches "
+        f"{' or '.join(map(repr, patterns))}. If that is a slip, submit the step again under a new "
+        "name, and then cancel this one. If no such file was due, drop the pattern"
+    )
+    drop = shlex.join(["carousel", "amend", name, *(f"--drop-pattern={it}" for it in patterns)])
+    return Hold(held(message, [drop, f"carousel cancel {name}"]), stops=reader.starved)
 
 
 def _too_many_files(reader: Reader) -> Hold | None:

@@ -68,6 +68,8 @@ def stopped_by_parent(of: Observed, queue: TaskQueue, *, is_crowded: bool = Fals
         follows[hopeless] = False
         if (campaign.state[follows] < TaskState.ABANDONED).any():
             return waits
+        if len(hopeless) and (hold := step_holds.hold_of(of, queue)):
+            return hold.why
         return for_its_owner(campaign) if len(hopeless) else None
     if is_crowded and len(reader.follower.hopeless()):
         return for_its_owner(campaign)
