@@ -1,99 +1,66 @@
-# An exit status of 0 is not a whole result
+# Whole results: one dataset, whole groups, every input, every pattern
 
 ## The problem
 
-Four commands had a wrong output committed, checksummed and called verified, on a running cluster:
+[Seven wrong results with exit 0](bugs/groups-gave-wrong-results.md) had one thing in common. A default filled a gap in what the user had written, and nothing said so.
+Each contract below replaces such a default by a refusal at submission where the facts are known, and by a hold with a remedy where they are not.
 
-| command | committed |
+## A task's dataset
+
+`core/catalog/task_datasets.py` is the one place that answers. A table's column `dataset` is always stored, and steps and remainders go by it.
+
+| For tasks that span datasets | Verdict |
 | --- | --- |
-| `cp {input} copy`, which writes beside the output folder | no file |
-| `bash -c 'cat IN > >(gzip > OUT)'` | a cut-off file, 8 times of 8: we killed `gzip` when `bash` ended |
-| one that exits with 0 on `TERM`, 100 ms before the worker gets its own | half |
-| `sh -c 'A \| B'`, with A killed | half |
+| Always end a task where the dataset changes | This was the first plan, and the obvious one. But `files = ["*"]` with a large `files_per_task` is how one sums a few folders in one task. It would silently become several partial sums, which is the next bug on the list. A list of pairs from two folders would fall apart. |
+| End it only if the command names `{dataset}` | A step may be submitted weeks later, so its parent cannot know. |
+| **Never regroup unasked. Refuse `{dataset}` and joins by dataset** | Chosen. `group_by = "dataset"` beside a limit asks for the cut. |
 
-The worker knew one number about a tree of processes, and the inputs are deleted on its word.
+A task list does not say which inputs are shared. So the submission records `unmixed` where it knows. Elsewhere, a further file that several tasks read, and that leads none, counts as shared.
+That keeps tables of a frame and its calibration working, and serves for lists that 0.5.0 stored. It misses a table of all pairs between two datasets, which cannot be told from that case.
 
-## Ways to learn the rest
+The column is not made a placeholder unless it is named. As a placeholder it would have become a keyword argument of every mapped function, and a table with an empty cell would have been refused for no gain.
 
-| way | sees | why not |
-| --- | --- | --- |
-| wait for the worker's own `TERM` after each exit 0 | a gap up to the wait | every task pays the wait, and any longer gap is still wrong. Not built |
-| `pipefail` in the examples | a failed stage | only for those who copy them, and Debian 12's `sh` refuses the option. Kept as advice |
-| note the signals that the keeper gets | a signal to the whole job | not if the command has ended before the keeper's turn, nor one killed process. Built, and kept for untraced commands |
-| the kernel's process events, BPF, a cgroup's `memory.events` | deaths | they need root or a cgroup of our own, and miss a signal that is handled. Not built |
-| `ptrace` | each signal with its sender, and each death | chosen |
+Reading a table of 2 million rows with such a column took 0.7 s of CPU before. Agreeing each task's rows by a window function made that 3.0 s. A check by runs now settles the usual case, at a cost that is within the noise: 0.4 to 0.8 s for either release.
 
-## What tracing costs
+Freezing the inventory's dataset at submission was not tried. Deliveries follow a renamed dataset today, and that would have changed their paths. So a later correction can still put one task's files in two datasets.
 
-`python bench/alternatives/tracing.py`, medians of runs in turns, on a shared 32-core VM at a load of 5:
+## Whole groups
 
-| | untraced, ms | traced, ms |
-| --- | --- | --- |
-| `true` | 9.2 | 10.2 |
-| 400,000 system calls | 127 | 149 |
-| 500 forks | 577 | 745 |
-| 5,000 signals | 69 | 2,373 |
-| the same, once a signal to itself no longer makes us read `/proc` (load 15) | 61 | 555 |
-
-System calls do not stop, and pay only for a seccomp filter. A fork or a signal costs 0.1 to 0.5 ms.
-A process has only one tracer, so a command that runs `strace` or PRoot cannot be traced: hence
-`trace_processes`. There is a gain too: with `PTRACE_O_EXITKILL` a daemon dies with its keeper.
-
-## Whose signal it was
-
-Counting every death by signal would fail `yes | head`, `timeout`, and any Python program that leaves
-a `multiprocessing.Pool`. So a signal from another process of the attempt is the command's business.
-`KILL` is the one signal that stops nobody and names no sender, and it is both what the out-of-memory
-killer sends and what `subprocess.run(timeout=...)` does. A filter of twelve instructions stops the
-*sender* of a `KILL`, and the keeper notes the target. A single flag, "this command has sent a KILL",
-would be shorter, but one dismissed helper would then excuse a lost stage hours later.
-
-## Where `ptrace` is forbidden
-
-Such a machine used to run commands untraced, and logged a warning: the first four faults were back, for whoever
-did not read it. So were they under `--no-hide-secrets`.
-
-| way | verdict |
+| For a group that one task cannot take | Verdict |
 | --- | --- |
-| Refuse such workers | Safe, but a site that sets Yama to 2 could run nothing. Kept for machines that allow nothing else |
-| Preload a library that wraps `wait` | Misses static programs, and breaks containers with another C library. Not built |
-| Poll /proc, or keep a pidfd for each process | The parent reaps first, and before Linux 6.15 the status goes with it. Not built |
-| Count forks against exits, with a seccomp listener | It sees that a process was killed but not by what, so `yes \| head` would fail. Kept as the net under the next |
-| **Hold each `wait` with a seccomp listener until the zombie has been read** | Chosen |
+| Cut it, and say so | Under cron nobody reads it, and the exit code is still 0. |
+| Form the parts as deferred tasks, which `retry` runs | People run `retry` without reading why. A lack of room that passes would also have cut the group for good. |
+| Form one oversized task, and hold it | Its record would list up to 20 million outputs. |
+| **Form no task, and derive the hold** | Chosen. It needs no record, a new leader finds it again, and it ends by itself with more room or a redo. |
 
-A `wait` that only polls was let through to the kernel, which looked later than the keeper had, and could reap a child that had died in between. The attempt
-still failed, but with no signal named: 2 of 250 tries of `stage & wait` on a loaded machine. The keeper now answers such a poll itself when nothing has ended: 0 of 1,000.
+`amend --files-per-task` is the owner's leave to cut. Without it the remedy would have been to cancel the step.
 
-Two things went wrong on the way. The kernel reaps the oldest zombie, which can be a writer that died after the look: so a
-running sibling gets a tick of the processor first. And a signal interrupts a call that waits for the listener. In `dash`,
-`kill $a $b` then lost its second `kill` to the first one's `SIGCHLD`, and a test of 150 such pairs hung. Now the keeper
-sends that signal itself, and answers once the child has died. That needs calls that are not interrupted once heard, and so Linux 5.19.
+The first version left the parent's pacing alone. But pacing discounted unclaimed outputs only once no group was waiting, which a cut used to bring about. A whole group now counts like a redo's task that waits for its inputs.
 
-Medians with `sh`, on a 32-core VM at a load of 20 to 40:
+**Cost.** Groups of several datasets can fill the room together although each would fit alone. The step is then held, where it used to go on with partial results.
 
-| | unwatched | `ptrace` | listener |
-| --- | --- | --- | --- |
-| 500 forks, ms (one run) | 656 | 747 | 2,823 |
-| 50 times `yes \| head`, ms | 179 | 228 | 473 |
-| false alarms in 1,000 such pipelines, with `sh` and `bash` | | 0 | 0 |
-| a crashed first stage seen, of 400 | 0 | 400 | 400 |
+## Every input
 
-The listener cannot see a signal that a process handles. One sent to the whole job reaches the keeper too. One sent to a single
-process, which then exits with 0, is still missed there.
+`protocol/arity.py` records how many inputs of its own a task has, and whether further ones follow. Commands are checked against that number. It now covers task tables and `with_raw`, which
+[the first guard](bugs/input-reads-only-the-first.md) left out because a program may find a file beside its input. Such a program writes `{input0}`.
 
-Setuid programs gain nothing under either. They used to switch watching off for the whole worker, and so for other people's
-campaigns. Now the campaign says so, since its owner bears the risk.
+| For a function | Verdict |
+| --- | --- |
+| `task.input` raises in a group | It would fail right programs that name their output after `task.input`, in running campaigns too. |
+| Fail if `task.inputs` was never read | It passes `task.input` with `task.inputs[-1]` for a calibration. |
+| **Count the inputs that the call took, and fail after it** | Chosen. It is the rule for commands. Tasks with one input get a plain list. |
 
-A `signalfd` takes a signal with no stop. A filter cannot know which descriptor it will be, so a process that opens one is stepped from call
-to call. Those that take only `SIGCHLD` that way, as most launchers do, are left alone.
+An external engine's lease has the same check, when it commits.
 
-## Children that outlive the command
+## Every pattern
 
-Killing them and failing is right, but fails `> >(gzip > OUT)` always, since `bash` never waits for it.
-Waiting for ever hangs a slot on a daemon. They get 10 s. One that ends with an error in that time
-fails the attempt, since nobody else is left to see its status.
+The inventory had a narrow syntax of sets, and steps and routes had that of `fnmatch`. The latter was kept, since it is a superset and has an escape. `[^x]` is refused and not read as in Bash, so stored steps and routes keep their meaning.
+Stored patterns of open campaigns are converted when they are used. One translation serves Python's engine and that of Polars, and a test compares both with `fnmatch` on 1,500 random patterns.
 
-## Empty outputs
+To refuse an unmatched pattern at every submission would be wrong: it may match only outputs that are yet to come. So it is refused if the parent has ended, and is otherwise checked at the parent's end.
+A record of the matches was planned. A search of the ledger needs none, follows redos, and serves steps with `with_raw` too. It reads the whole ledger of the parent only if a pattern is rare or misspelt.
 
-The rule counts bytes and not files, since `">", "log"` makes a file whatever the command does. It is
-recorded when a campaign is accepted, so one that was accepted before the rule existed goes on as it began.
+## Campaigns of 0.5.0
+
+`Declared.strict_inputs` tells them apart. Their steps keep the inventory's datasets, so no delivered path moves, and their patterns need not match. A step that has cut a group already goes on cutting, and `why` says so at its end.
+Ten half-finished campaigns and steps, made by 0.5.0 to meet each of these rules, ended on a real cluster with the results that 0.5.0 would have given.

@@ -1,5 +1,7 @@
 # A merge that said `{input}` read one file of each group, and all counted as done
 
+This guard was replaced: see [whole-results.md](../whole-results.md#every-input).
+
 **Found** by a model tester. The sum was 1,000 for 8,000, and seven intermediate outputs were deleted unread. In Snakemake `{input}` means them all.
 
 **Cause.** Nothing compared the command with `files_per_task`, `bytes_per_task` or `group_by`.

@@ -169,6 +169,17 @@ def test_a_pause_takes_back_the_leases_that_are_fetched_and_not_taken(carousel):
         assert [lease.commit() for lease in leases] == [True] * (FILES - 1)
 
 
+def test_a_lease_of_several_inputs_cannot_commit_after_taking_only_the_first(carousel):
+    first, second = carousel.engine.inventory(InventoryQuery(by="file"))["file"][:2]
+    (carousel.folder / "pair.csv").write_text(f"task,file\na,{first}\na,{second}\n")
+    submit(carousel, "two-inputs", inputs='tasks = "pair.csv"')
+    for lease in carousel.engine.leases("two-inputs"):
+        with pytest.raises(BadInput, match="only the first of 2 inputs"):
+            lease.commit(lease.input.name)
+        assert lease.commit([path.name for path in lease.inputs]) and not lease.columns
+    assert carousel.engine.campaign("two-inputs").committed == 1
+
+
 def test_a_tables_dataset_is_the_leases_and_no_step_mixes_two(carousel):
     name = carousel.engine.inventory(InventoryQuery(by="file"))["file"][0]
     table = f"task,file,dataset\na,{name},signal\nb,{name},background\n"

@@ -27,4 +27,4 @@ NAMES = ("CAMPAIGN", "TASK", "ATTEMPT", "OUTPUT", "COUNTERS")
 def test_a_call_fails_only_if_it_took_the_first_input_for_all(code, needed, passes):
     env = {f"CAROUSEL_{name}": "1" for name in NAMES} | {NEEDED: str(needed)}
     exec(code, {"task": (task := Task(env, ["/a", "/b", "/c"]))})
-    assert task._passed_over_inputs() != passes
+    assert bool(task._why_incomplete("task")) != passes

@@ -23,6 +23,7 @@ from carousel.client.waiting import has_hope
 from carousel.errors import BadInput, Conflict, Forbidden, Unavailable
 from carousel.eventlog import EventLog
 from carousel.net import security
+from carousel.protocol.arity import NEEDED_FIELD
 from carousel.protocol.commands import EXTERNAL, is_external
 from carousel.protocol.counters import encode
 from carousel.protocol.status import CampaignStatus
@@ -33,6 +34,7 @@ from carousel.waits import first, in_thread
 from carousel.worker import pilot, writeback
 from carousel.worker.collect import collect
 from carousel.worker.folder import complete_inputs
+from carousel.worker.function_host import WithInputs
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.lending import LendingWorker
@@ -50,16 +52,17 @@ Run = Callable[[Coroutine[Any, Any, Any]], Any]  # runs a call on the client's l
 _TEMPLATE = Template([EXTERNAL], [])
 
 
-class Lease:
+class Lease(WithInputs):
     """One attempt of a task, with a copy of each input. Any thread may commit or fail it."""
 
     def __init__(self, job: Job, folder: Path, run: Run) -> None:
         attempt, loop = job.attempt, asyncio.get_running_loop()
         self.campaign, self.name, self.attempt = job.payload.name, attempt.name, attempt.attempt
         self.names = [wanted.path for wanted in attempt.inputs]  # as the inventory has them
-        self.inputs = list(map(Path, _TEMPLATE.input_paths(str(folder), attempt.inputs)))
-        self.input, self.output = self.inputs[0], folder / "out"
-        self.columns = dict(attempt.fields or {})
+        self.output, self.columns = folder / "out", dict(attempt.fields or {})
+        paths = _TEMPLATE.input_paths(str(folder), attempt.inputs)
+        super().__init__(paths, int(self.columns.pop(NEEDED_FIELD, 1)))
+        self._paths = list(map(Path, paths))  # to use these does not count as taking the inputs
         self.dataset = self.columns.pop("dataset", "")
         self.lapsed = False  # the task is no longer this holder's, and the files are gone
         self._run = run
@@ -78,6 +81,8 @@ class Lease:
 
         Return True once that is durable, or False if the lease has lapsed or another has won.
         """
+        if cause := self._why_incomplete("lease"):
+            raise BadInput(cause)
         try:
             encoded = None if receipt is None else msgspec.json.encode(receipt, enc_hook=_plain)
         except (TypeError, ValueError, OverflowError) as error:
@@ -120,7 +125,7 @@ class Lease:
 
     def _checked_names(self) -> list[str]:
         """Raises OSError if the disk has lost a write to an input or to the output."""
-        for path in self.inputs:
+        for path in self._paths:
             writeback.check(path)
         for name in (names := self._add_receipt()):
             writeback.flush(str(self.output / name))
@@ -203,8 +208,8 @@ class _Lender:
 
     async def _fetch(self, job: Job, lease: Lease, storage: StorageClient) -> None:
         async def fetch(place: int) -> None:
-            lease.inputs[place].parent.mkdir(parents=True, exist_ok=True)
-            await storage.fetch_to(job.attempt.inputs[place], lease.inputs[place], INPUT_PATIENCE_S)
+            lease._paths[place].parent.mkdir(parents=True, exist_ok=True)
+            await storage.fetch_to(job.attempt.inputs[place], lease._paths[place], INPUT_PATIENCE_S)
 
         self.fetching += 1
         try:
@@ -212,7 +217,7 @@ class _Lender:
                 lease.output.mkdir(parents=True)
                 await fetch_each(job, fetch)
                 if (inputs := job.attempt.inputs)[-1].part:
-                    folder, paths = str(lease.output.parent), list(map(str, lease.inputs))
+                    folder, paths = str(lease.output.parent), list(map(str, lease._paths))
                     await in_thread(lambda: complete_inputs(folder, inputs, paths, _TEMPLATE))
             self.ready.append(lease)
         finally:

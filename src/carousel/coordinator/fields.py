@@ -1,5 +1,5 @@
 """What `{dataset}` and a task table's columns stand for in each attempt, and how many inputs a
-function must take.
+function or an external engine must take.
 """
 
 import numpy as np
@@ -19,9 +19,9 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     commands = campaign.facts.commands[campaign.revisions.index(oldest) :]
     texts = (word for words in (*commands, campaign.spec.required_outputs) for word in words)
     wants_dataset = any("{dataset}" in word for word in texts)
-    wants_dataset |= is_external(campaign.spec.command)
+    wants_dataset |= (is_leased := is_external(campaign.spec.command))
     needed = root.facts.declared.arity_under(root.spec).needed
-    has_to_count = needed > 1 and any(map(function_of, commands))
+    has_to_count = needed > 1 and (is_leased or any(map(function_of, commands)))
     if not (wants_dataset or root.tasks.columns or has_to_count):
         return
     tasks = [attempt.task for attempt in attempts]

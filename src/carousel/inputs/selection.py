@@ -184,6 +184,10 @@ def _with_datasets(rows: pl.DataFrame, cells: pl.Series) -> pl.DataFrame:
     """
     if cells.null_count() == len(cells):
         return rows
+    task = rows["task"]
+    runs = task.filter(cells.ne_missing(cells.shift()) | task.ne_missing(task.shift()))
+    if not cells.has_nulls() and runs.n_unique() == len(runs):  # the usual case, and much quicker
+        return rows.with_columns(cells.alias(DATASET))
 
     def agreed(texts: pl.Expr) -> pl.Expr:
         filled = texts.drop_nulls()

@@ -9,7 +9,7 @@ from carousel.errors import BadInput
 from carousel.protocol.braces import NUMBERED, Scope
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
 
-NEEDED_FIELD = "inputs needed"  # of the attempts of a function. No column has such a name
+NEEDED_FIELD = "inputs needed"  # in `Attempt.fields`. No column has such a name
 
 _FIRST_VARIABLE = re.compile(r"\bCAROUSEL_INPUT\b")
 

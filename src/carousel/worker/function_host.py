@@ -23,7 +23,7 @@ import sys
 import threading
 import types
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -78,28 +78,41 @@ class Inputs(list):  # type: ignore[type-arg]
         return list, (self.copy(),)
 
 
-class Task:
-    """What the function is called with."""
+class WithInputs:
+    """Gives `inputs`, and the first as `input`. A program that uses `input` must take `needed`."""
 
-    def __init__(self, env: dict[str, str], inputs: list[str]) -> None:
-        self.campaign, self.name = env["CAROUSEL_CAMPAIGN"], env["CAROUSEL_TASK"]
-        self.attempt = int(env["CAROUSEL_ATTEMPT"])
-        self._needed = min(int(env.get(NEEDED, 1)), len(inputs))
-        self.inputs: list[Path] = (Inputs if self._needed > 1 else list)(map(Path, inputs))
-        self._given, self._first = self.inputs, Path(inputs[0])
-        self.output = Path(env["CAROUSEL_OUTPUT"])
-        self.sent = Path(env["CAROUSEL_SENT"]) if "CAROUSEL_SENT" in env else None
-        self.columns = {key[len(COLUMN) :]: env[key] for key in env if key.startswith(COLUMN)}
-        self._counters = env["CAROUSEL_COUNTERS"]
+    def __init__(self, paths: Sequence[str], needed: int) -> None:
+        self._needed = min(needed, len(paths))
+        self.inputs: list[Path] = (Inputs if self._needed > 1 else list)(map(Path, paths))
+        self._given, self._first = self.inputs, Path(paths[0])
 
     @functools.cached_property
     def input(self) -> Path:
         return self._first
 
-    def _passed_over_inputs(self) -> bool:
-        """Say whether the function took `input` for the only one, and left others untouched."""
+    def _why_incomplete(self, called: str) -> str:
+        """Return an error if the program took `input` for the only one, or else nothing."""
         took_few = isinstance(self._given, Inputs) and len(self._given.taken) < self._needed
-        return took_few and "input" in vars(self)
+        if not (took_few and "input" in vars(self)):
+            return ""
+        return (
+            f"{called}.input is only the first of {len(self._given)} inputs, so others would pass"
+            f" for done unread. Use {called}.inputs for them all, or {called}.inputs[0] if the"
+            " first is enough"
+        )
+
+
+class Task(WithInputs):
+    """What the function is called with."""
+
+    def __init__(self, env: dict[str, str], inputs: list[str]) -> None:
+        self.campaign, self.name = env["CAROUSEL_CAMPAIGN"], env["CAROUSEL_TASK"]
+        self.attempt = int(env["CAROUSEL_ATTEMPT"])
+        super().__init__(inputs, int(env.get(NEEDED, 1)))
+        self.output = Path(env["CAROUSEL_OUTPUT"])
+        self.sent = Path(env["CAROUSEL_SENT"]) if "CAROUSEL_SENT" in env else None
+        self.columns = {key[len(COLUMN) :]: env[key] for key in env if key.startswith(COLUMN)}
+        self._counters = env["CAROUSEL_COUNTERS"]
 
     def count(self, **numbers: object) -> None:
         """Add to the task's counters, as in `task.count(events=1200)`."""
@@ -280,12 +293,8 @@ def main() -> None:
             sys.exit(f"{name} returned {returned!r:.200}. It must write its result, or raise")
         if os.getpid() != pid:
             return
-        if task._passed_over_inputs():
-            sys.exit(
-                f"{name} used task.input, which is only the first of {len(inputs)} inputs, so"
-                " others would pass for done unread. Use task.inputs for them all, or"
-                " task.inputs[0] if the first is enough"
-            )
+        if error := task._why_incomplete("task"):
+            sys.exit(error)
         del task  # what the function has left on it is to be finalized now
         resident, of_files = map(int, os.pread(sizes, 256, 0).split()[1:3])
         size_bytes = (resident - of_files) * resource.getpagesize()
