@@ -52,7 +52,7 @@ class Node:
 
     def staged(self) -> listing.Rows:
         return listing.joined(
-            self.found.compress(self.found_here), listing.pack(self.copies.values())
+            self.found.compress(self.found_here), listing.pack_listed(self.copies.values())
         )
 
     def forget_found(self, copies: list[int]) -> None:
@@ -79,7 +79,7 @@ class Node:
         self.held_bytes += read.size
         if self.held_bytes > self.share_bytes:
             raise SystemExit(f"{self.config.name} was sent more than its share")
-        self.copies[read.copy] = copy = s.Copy(read.copy, read.file, read.size)
+        self.copies[read.copy] = copy = s.Copy(read.copy, read.file, read.size, read.floor)
         self.flush_soon()
         self.fresh.append(copy)
 
@@ -121,11 +121,11 @@ class Node:
 def _found(site: Site) -> listing.Rows:
     """The copies that bench/staged.py has put on the nodes' disks."""
     if not (path := site.folder / "staged.npy").exists():
-        return listing.NO_ROWS
+        return listing.pack_listed([])
     files, sizes = np.load(path).T
-    return np.rec.fromarrays([np.arange(len(files)) + 1, files, sizes], listing.ROW).view(
-        np.ndarray
-    )
+    return np.rec.fromarrays(
+        [np.arange(len(files)) + 1, files, sizes, 0 * files], listing.LISTED_ROW
+    ).view(np.ndarray)
 
 
 class Tape:

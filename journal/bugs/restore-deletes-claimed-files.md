@@ -1,6 +1,6 @@
 # A restore deletes the staged files, though they are claimed
 
-**Fixed**, but for very scattered corrections, which are a known issue. Nodes remember which files each correction and restore has changed, and keep their copies of the others. [The design](../restores-and-rosters.md) has the options.
+**Fixed.** [Each copy now carries its edition](../editions-of-copies.md), which ends the bound below. Before that, nodes remembered which files each correction and restore had changed ([the design](../restores-and-rosters.md)).
 
 **Backups of another branch** were fixed last. The catalog and the node each list the changes that led to their edition. The last edition in both lists is where they parted, and only the files
 that either has changed since are void. `test_unchanged_files_outlast_the_restore_of_a_correction_that_was_undone` failed before, and the random histories beside it still find no copy that passes for other bytes.

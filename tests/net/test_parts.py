@@ -103,6 +103,6 @@ def test_attempts_with_many_inputs_are_assigned_in_several_messages(monkeypatch)
 
 def test_a_storage_nodes_listing_fits_the_frames_and_does_not_count_as_falling_behind():
     hello, outbox = StorageHello("s1", "", 1, 0, 0, b"", [], 0, 0), wire.Outbox(None)
-    rows = np.zeros(wire.MAX_QUEUED_BYTES // listing.ROW.itemsize + 1, listing.ROW)
+    rows = np.zeros(wire.MAX_QUEUED_BYTES // listing.LISTED_ROW.itemsize + 1, listing.LISTED_ROW)
     for message in (hello, *listing.paged(hello, rows)):
         assert len(wire._encode(message)) < wire.FULL_FRAME_BYTES and outbox.put(message)

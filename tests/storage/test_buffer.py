@@ -238,7 +238,7 @@ async def test_a_slow_unlink_keeps_its_space_and_holds_a_new_connections_barrier
     old = rig.peer("s1")
     rig.leader.hub.drop(old)
     await until(lambda: rig.peer("s1") not in (old, None))
-    assert (rig.listed(), rig.hello().arriving) == ([], [m.Copy(1, 101, len(LARGE))])
+    assert (rig.listed(), rig.hello().arriving) == ([], [m.Copy(1, 101, len(LARGE), 0)])
     barrier = asyncio.create_task(rig.barrier())
     await rig.listing("s1")
     with pytest.raises(NoRoom):

@@ -11,6 +11,7 @@ from carousel.errors import Conflict
 from carousel.eventlog import EventLog
 from carousel.protocol import storage as m
 from carousel.protocol.base import NO_CHECKSUM
+from carousel.protocol.storage import Copy
 from carousel.storage import buffer, entry
 from tests.support.sites import make_site, until
 from tests.support.sizes import SMALL, both_sizes
@@ -131,7 +132,7 @@ async def test_a_delete_during_the_last_fsync_of_a_recall_removes_the_copy(tmp_p
     area = buffer.Buffer(tmp_path, 100, EventLog(None, ""), told.append)
     await area.open()
     area.set_share(100)
-    recall = asyncio.create_task(area.receive(1, 1, 5, NO_CHECKSUM, pour))
+    recall = asyncio.create_task(area.receive(Copy(1, 1, 5, 0), NO_CHECKSUM, pour))
     await until(syncing.is_set)
     try:
         area.delete([1], "lost")

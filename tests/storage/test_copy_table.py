@@ -29,7 +29,7 @@ async def rig(tmp_path, monkeypatch):
 
 
 def path_of(rig, copy):
-    return rig.site.data("s1") / "buffer" / f"{copy}-{copy + 100}-100-{zlib.adler32(DATA)}.new"
+    return rig.site.data("s1") / "buffer" / f"{copy}-{copy + 100}-100-{zlib.adler32(DATA)}-0.new"
 
 
 def test_only_names_that_the_node_would_write_are_copies(tmp_path):

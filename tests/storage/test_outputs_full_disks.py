@@ -15,7 +15,7 @@ import pytest
 
 from carousel.errors import NoRoom
 from carousel.eventlog import EventLog
-from carousel.protocol.storage import OutputKey
+from carousel.protocol.storage import Copy, OutputKey
 from carousel.storage import salvage, space
 from carousel.storage.buffer import Buffer
 from carousel.storage.footprint import Footprint
@@ -141,7 +141,7 @@ async def test_tiny_staged_files_leave_room_for_outputs_and_do_not_stop_dispatch
         await (watcher := Space(disk / "buffer", buffer, area, told.append)).measure()
         with contextlib.suppress(NoRoom):
             for copy in range(1, 1_500):
-                await buffer.receive(copy, copy, 1, zlib.adler32(b"x"), pour)
+                await buffer.receive(Copy(copy, copy, 1, 0), zlib.adler32(b"x"), pour)
         await buffer.close()
         await watcher.measure()
         assert not area.space().full and shutil.disk_usage(disk).free > 84 << 20

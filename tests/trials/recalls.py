@@ -103,7 +103,7 @@ class Recalls:
 
     def _note_move(self, view: _View, node: str, move: TakeCopy) -> None:
         """It is no read from tape, and nothing counts on it until it is whole."""
-        read = Read(move.copy, move.file, move.size, move.adler32, node)
+        read = Read(move.copy, move.file, move.size, move.adler32, node, "", move.edition)
         self._orders[move.copy] = _Order(read, view.shares[node], set(), self._returned - view.seen)
         view.failed.add(move.copy)
 

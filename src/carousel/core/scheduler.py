@@ -332,7 +332,7 @@ class Scheduler(Observed):
         return self.buffer.store(self._context.node_at[peer].facts.id)
 
     def _staged(self, peer: Peer, message: storage.Staged) -> None:
-        copies = self.buffer.staged(self._store(peer), message.copies)
+        copies = self.buffer.told_staged(self._store(peer), message.copies)
         self.visits.arrived(copies)
         self.queues.staged(copies)
 

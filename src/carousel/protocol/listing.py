@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from carousel.protocol.storage import Copy, StagedPage, StorageHello
 
 ROW = np.dtype([("copy", "<i8"), ("file", "<i4"), ("size", "<i8")])
+LISTED_ROW = np.dtype([*ROW.descr, ("edition", "<i8")])  # in a hello and its pages
 PAGE_COPIES = 2**15
 
 Rows = NDArray[np.void]
@@ -20,13 +21,21 @@ def pack(copies: Iterable[Copy]) -> Rows:
     return np.array([(copy.copy, copy.file, copy.size) for copy in copies], ROW)
 
 
+def pack_listed(copies: Iterable[Copy]) -> Rows:
+    return np.array([(it.copy, it.file, it.size, it.edition) for it in copies], LISTED_ROW)
+
+
+def without_editions(listed: Rows) -> Rows:
+    return listed[["copy", "file", "size"]].astype(ROW)
+
+
 def unpack(rows: Rows) -> list[Copy]:
     return [Copy(*row) for row in rows.tolist()]
 
 
 def staged_in(hello: StorageHello) -> Rows:
     """Return the copies of a hello that has no more pages to come."""
-    return np.frombuffer(hello.staged, ROW)
+    return np.frombuffer(hello.staged, LISTED_ROW)
 
 
 def paged(hello: StorageHello, rows: Rows, page_copies: int = PAGE_COPIES) -> list[StagedPage]:
@@ -38,7 +47,7 @@ def paged(hello: StorageHello, rows: Rows, page_copies: int = PAGE_COPIES) -> li
 
 def joined(*parts: Rows) -> Rows:
     """Concatenate rows as plain bytes, which NumPy would copy field by field."""
-    return np.concatenate([part.view(np.uint8) for part in parts]).view(ROW)
+    return np.concatenate([part.view(np.uint8) for part in parts]).view(parts[0].dtype)
 
 
 def bytes_of(rows: Rows) -> int:

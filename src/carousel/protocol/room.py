@@ -18,6 +18,7 @@ class TakeCopy(Message):
     adler32: int  # or NO_CHECKSUM
     source: str
     source_copy: int
+    edition: int = 0
 
 
 class SyncCopies(Message):

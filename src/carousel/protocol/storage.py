@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from carousel.protocol import editions
 from carousel.protocol.base import Message, Row
 
 SILENT_S = 1.0  # a node that has sent not even a heartbeat for longer is silent
@@ -27,6 +28,7 @@ class Copy(Row):
     copy: int
     file: int
     size: int
+    edition: int = editions.UNKNOWN
 
 
 class OutputKey(msgspec.Struct, array_like=True, gc=False, frozen=True):
@@ -70,30 +72,12 @@ class OutOfReach(Message):
     coordinators: list[str]
 
 
-class FilesChange(msgspec.Struct, array_like=True, frozen=True):
-    """A correction or a restore, after which some files' ids may mean other bytes."""
-
-    since: tuple[int, ...]  # the `files_edition` before it, or before each that it stands for
-    spans: tuple[tuple[int, int], ...]  # each from a first id to a last
-
-
-class Void(msgspec.Struct, array_like=True, frozen=True, order=True):
-    """A node's copies below this floor, of these files, are never used."""
-
-    floor: int
-    first_file: int
-    last_file: int
-
-
 class Sharing(msgspec.Struct, array_like=True, frozen=True):
     """What a share is a part of. Nodes remember it, since a restored catalog may not."""
 
     total_bytes: int = 0  # the most that all may hold: the cap, or more after it was lowered
     nodes: tuple[str, ...] = ()  # all that may hold a part
     edition: int = 0  # it rises before room that a node has had goes to another
-    files_edition: int | None = None  # rises when a file's id may come to mean other bytes
-    changes: tuple[FilesChange, ...] = ()  # that led to that edition, the oldest first
-    voids: tuple[Void, ...] = ()  # of this node, which may yet have such copies
 
 
 class StorageHello(Message):

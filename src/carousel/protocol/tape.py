@@ -88,7 +88,7 @@ class Read(Row):
     adler32: int  # or NO_CHECKSUM
     node: str
     path: str = ""  # the file's name in the inventory; the core leaves it to the coordinator
-    floor: int = 0  # it changes with each correction of the file
+    floor: int = 0  # the edition of the file's entry: see editions.py
 
 
 class Recall(Message):

@@ -103,7 +103,7 @@ class StorageNode(Node):
             self.output_limit_bytes,
             rack=self.rack,
         )
-        pages = listing.paged(hello, listing.pack(self.staged.values()), self.page_copies)
+        pages = listing.paged(hello, listing.pack_listed(self.staged.values()), self.page_copies)
         for message in (hello, *pages):
             self.send(message)
         if missing := [key for key in self._rotten if key.attempt not in self.outputs]:
@@ -122,7 +122,7 @@ class StorageNode(Node):
             self._observer.overflowed(self, number)
             return False
         self.used_bytes = used_bytes
-        copy = self.arriving[number] = Copy(number, read.file, read.size)
+        copy = self.arriving[number] = Copy(number, read.file, read.size, read.floor)
         self._observer.admitted(self, copy, now)
         return True
 
@@ -168,7 +168,7 @@ class StorageNode(Node):
 
     def _take(self, order: TakeCopy, now: float) -> None:
         source = self._neighbours[order.source]
-        read = Read(order.copy, order.file, order.size, order.adler32, self.name)
+        read = Read(order.copy, order.file, order.size, order.adler32, self.name, "", order.edition)
         if source.reachable and order.source_copy in source.staged and self.admit(read, now):
             self.complete(order.copy)
             self.flush()

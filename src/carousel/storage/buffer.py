@@ -24,10 +24,10 @@ from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, 
 from carousel.eventlog import EventLog
 from carousel.net import descriptors
 from carousel.protocol.base import NO_CHECKSUM, Message
-from carousel.protocol.listing import Rows, among, joined, pack
+from carousel.protocol.listing import Rows, among, joined, pack_listed, without_editions
 from carousel.protocol.room import CopiesSynced
 from carousel.protocol.storage import Copy, CopyListing, ListCopies, NewsPace, Removed, Staged
-from carousel.storage import disk
+from carousel.storage import disk, old_copies
 from carousel.storage.batcher import Batcher, Done
 from carousel.storage.copy_table import (
     NEW,
@@ -131,12 +131,13 @@ class Buffer:
         self._folder.mkdir(parents=True, exist_ok=True)
         self.footprint.block_bytes = min(os.statvfs(self._folder).f_frsize, MAX_BLOCK_BYTES)
         records, others = await waits.in_thread(partial(read_names, self._folder))
+        old_copies.give_editions(records, self._folder.parent)
         for name in others:  # not ours to remove, but on the disk that the cap is about
             log.warning(
                 "%s is not a staged copy, and counts against the share", self._prefix + name
             )
             self.used_bytes += _tree_bytes(self._folder / name)
-        for row in as_rows(records).tolist() if self._events.kept else ():
+        for row in without_editions(records).tolist() if self._events.kept else ():
             self._events.add("found", time.time(), *row)
         suffix, twice = records["suffix"], np.flatnonzero(np.diff(records["copy"]) == 0)
         later = (suffix == OK) | ((suffix == NEW) & (records["size"] <= SMALL_BYTES))
@@ -238,17 +239,13 @@ class Buffer:
     def listing(self) -> tuple[Rows, list[Copy]]:
         """The staged copies, and the others. It replaces any news not yet sent."""
         self._staged, self._removed = [], []
-        others = [
-            Copy(e.copy, e.file, e.size)
-            for e in self._entries.values()
-            if e.state != "staged" and e.begun
-        ]
+        others = [e.listed for e in self._entries.values() if e.state != "staged" and e.begun]
         return self._staged_rows(self._table.records()), others
 
     def _staged_rows(self, records: Records) -> Rows:
         """Return these records of the table, and the staged copies that it lacks."""
         entries = (entry for entry in self._entries.values() if entry.state == "staged")
-        return joined(as_rows(records), pack(Copy(e.copy, e.file, e.size) for e in entries))
+        return joined(as_rows(records), pack_listed(e.listed for e in entries))
 
     async def survey(self, ask: ListCopies) -> CopyListing:
         found, after = CopyListing(ask.token, b"", [], [], 0), ask.after_copy
@@ -259,7 +256,7 @@ class Buffer:
         rows = rows[rows["copy"] > after]
         rows = rows.take(np.argsort(rows["copy"], kind="stable"))
         found.copies, found.more = (
-            rows[:SURVEY_PAGE_COPIES].tobytes(),
+            without_editions(rows[:SURVEY_PAGE_COPIES]).tobytes(),
             len(rows) > SURVEY_PAGE_COPIES,
         )
         return found
@@ -302,10 +299,12 @@ class Buffer:
             self._send(Removed(self._removed))
         self._staged, self._removed = [], []
 
-    def put(self, copy: int, file: int, size: int, adler32: int, data: bytes, done: Done) -> None:
+    def put(self, copy: Copy, adler32: int, data: bytes, done: Done) -> None:
         """Stage a small copy. Only `sync` fsyncs it: checking it at a restart costs less."""
         self._small.check_room()
-        entry = self._admit(Entry(copy, file, size, zlib.adler32(data), "new"))
+        entry = self._admit(
+            Entry(copy.copy, copy.file, copy.size, copy.edition, zlib.adler32(data), "new")
+        )
         if entry is None:
             return done(None)
         self._note("begin", entry)
@@ -325,14 +324,12 @@ class Buffer:
             done(error)
 
         entry.batched = True
-        self._small.add((entry, data), size, written)
+        self._small.add((entry, data), copy.size, written)
 
-    async def receive(
-        self, copy: int, file: int, size: int, adler32: int, source: streams.Source
-    ) -> None:
+    async def receive(self, copy: Copy, adler32: int, source: streams.Source) -> None:
         """Stage a stream. It is served at once, and fsynced behind the drive's back."""
         transfer = waits.Stopper()
-        if not (arrival := self.expect(copy, file, size, transfer.stop)):
+        if not (arrival := self.expect(copy, transfer.stop)):
             return
         try:
             async with transfer.stoppable():
@@ -349,11 +346,13 @@ class Buffer:
         if refusal := self.arrived(arrival):
             raise refusal
 
-    def expect(self, copy: int, file: int, size: int, stop: Callable[[], None]) -> Arrival | None:
+    def expect(self, copy: Copy, stop: Callable[[], None]) -> Arrival | None:
         """Set room aside for a copy, unless it is staged already. The caller must call `arrived`,
         and soon if it is told to `stop`.
         """
-        entry = self._admit(Entry(copy, file, size, begun=False, stop=stop))
+        entry = self._admit(
+            Entry(copy.copy, copy.file, copy.size, copy.edition, begun=False, stop=stop)
+        )
         self._events.flush()  # a thread's rows are written at once
         return Arrival(entry, self._prefix, self._events) if entry else None
 
@@ -522,7 +521,7 @@ class Buffer:
         entry.state, entry.unwritten = "staged", False
         self._note("staged", entry)
         self._flush_soon()
-        self._staged.append(Copy(entry.copy, entry.file, entry.size))
+        self._staged.append(entry.listed)
 
     def _flush_soon(self) -> None:
         if not (self._staged or self._removed):
@@ -673,7 +672,7 @@ class Buffer:
         entry.state, entry.reason, entry.order_holds = "staged", "broken", None
         self._settle_later(entry)
         self._flush_soon()
-        self._staged.append(Copy(entry.copy, entry.file, entry.size))
+        self._staged.append(entry.listed)
         self.removals.end(entry.copy)
 
     def _release(self, entry: Entry) -> None:

@@ -172,14 +172,16 @@ class StorageClient:
         Raises Corrupt if the bytes are short or wrong, NoRoom past the share, and Conflict if the
         copy has been removed already.
         """
-        put = wire.PutCopy(read.copy, read.file, read.size, read.adler32, data)
+        put = wire.PutCopy(read.copy, read.file, read.size, read.adler32, data, read.floor)
         await _patiently(lambda: self._ask(read.node, put), patience_s)
 
     async def pull(self, read: Read, source: Source, patience_s: float = 0) -> None:
         """As `deliver`, but the node fetches the bytes itself. Also raises SourceBroke."""
         url, headers, trust, hosts, has_ranges = source
         copy = read.copy, read.file, read.size, read.adler32
-        order = wire.PullCopy(*copy, url, headers, trust.digest, list(hosts), has_ranges)
+        order = wire.PullCopy(
+            *copy, url, headers, trust.digest, list(hosts), has_ranges, read.floor
+        )
 
         async def call() -> wire.Reply:
             with contextlib.suppress(NotFound):

@@ -1,6 +1,7 @@
-"""A node's staged copies in columns, at 26 bytes each, and how they are read from its folder.
+"""A node's staged copies in columns, at 34 bytes each, and how they are read from its folder.
 
-A copy's file is named `COPY-FILE-SIZE-ADLER32.STATE`, so the names alone say what is there.
+A copy's file is named `COPY-FILE-SIZE-ADLER32-EDITION.STATE`, so the names alone say what is
+there. Releases up to 0.5.0 wrote no edition.
 """
 
 import os
@@ -12,21 +13,23 @@ from pathlib import Path
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.protocol.listing import ROW, Rows
+from carousel.protocol import editions
+from carousel.protocol.listing import LISTED_ROW, Rows
 
 # `part`: arriving. `new`: checked, but power loss may tear it. `ok`: checked and fsynced.
 # `leaving`: deleted, unless the leader fails to confirm that. A start checks all but `ok` alike.
 SUFFIXES = ("part", "new", "ok", "leaving")
 PART, NEW, OK, LEAVING = range(len(SUFFIXES))
 # `unchecked`: it is from before the node's start, and only its name has been read since.
-RECORD = np.dtype([*ROW.descr, ("adler32", "<u4"), ("suffix", "u1"), ("unchecked", "?")])
+RECORD = np.dtype([*LISTED_ROW.descr, ("adler32", "<u4"), ("suffix", "u1"), ("unchecked", "?")])
 NAMES_AT_ONCE = 2**14
 
 Records = NDArray[np.void]
-Record = tuple[int, int, int, int, int, bool]
+Record = tuple[int, int, int, int, int, int, bool]
 
 _NUMBER = "(?:[1-9][0-9]{0,18}|0)"
-_NAME = re.compile(rf"{_NUMBER}-{_NUMBER}-{_NUMBER}-{_NUMBER}\.(?:{'|'.join(SUFFIXES)})")
+_NAME = re.compile(rf"{_NUMBER}(?:-{_NUMBER}){{3,4}}\.(?:{'|'.join(SUFFIXES)})")
+_NAMED = "copy", "file", "size", "adler32", "edition"
 
 
 class CopyTable:
@@ -65,15 +68,19 @@ class CopyTable:
 
 
 def as_rows(records: Records) -> Rows:
-    rows = np.empty(len(records), ROW)
-    for field in ROW.names or ():
+    rows = np.empty(len(records), LISTED_ROW)
+    for field in LISTED_ROW.names or ():
         rows[field] = records[field]
     return rows
 
 
 def name_of(record: Record) -> str:
-    copy, file, size, adler32, suffix, _ = record
-    return f"{copy}-{file}-{size}-{adler32}.{SUFFIXES[suffix]}"
+    return f"{stem_of(*record[:5])}.{SUFFIXES[record[5]]}"
+
+
+def stem_of(copy: int, file: int, size: int, edition: int, adler32: int) -> str:
+    stem = f"{copy}-{file}-{size}-{adler32}"
+    return f"{stem}-{edition}" if edition >= 0 else stem
 
 
 def numbers_in(names: Iterable[str]) -> list[int]:
@@ -89,21 +96,25 @@ def read_names(folder: Path) -> tuple[Records, list[str]]:
         while names := [item.name for item in islice(items, NAMES_AT_ONCE)]:
             if len(ours := list(filter(_NAME.fullmatch, names))) < len(names):
                 others += set(names).difference(ours)
-            records, fit = _parse(ours)
-            others += [ours[place] for place in np.flatnonzero(~fit)]
-            parts.append(records.compress(fit).view(np.uint8))
+            for fields in (_NAMED, _NAMED[:-1]):
+                alike = [name for name in ours if name.count("-") == len(fields) - 1]
+                records, fit = _parse(alike, fields)
+                others += [alike[place] for place in np.flatnonzero(~fit)]
+                parts.append(records.compress(fit).view(np.uint8))
     records = np.concatenate(parts).view(RECORD)
     return records.take(np.argsort(records["copy"])), others
 
 
-def _parse(names: list[str]) -> tuple[Records, NDArray[np.bool_]]:
+def _parse(names: list[str], fields: tuple[str, ...]) -> tuple[Records, NDArray[np.bool_]]:
     """Return a record for each name, and whether its numbers fit their fields."""
     text = "-".join(names)
     for code, suffix in enumerate(SUFFIXES):
         text = text.replace(f".{suffix}", f"-{code}")
-    numbers = np.fromstring(text.replace("-", " "), np.uint64, sep=" ").reshape(-1, 5)
+    numbers = np.fromstring(text.replace("-", " "), np.uint64, sep=" ")
+    columns = numbers.reshape(-1, len(fields) + 1).T
     records, fit = np.zeros(len(names), RECORD), np.ones(len(names), np.bool_)
-    for field, column in zip(RECORD.names or (), numbers.T, strict=False):
+    records["edition"] = editions.UNKNOWN
+    for field, column in zip((*fields, "suffix"), columns, strict=True):
         records[field] = column
         fit &= column <= np.iinfo(RECORD[field]).max
     records["unchecked"] = True

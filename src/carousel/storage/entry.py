@@ -19,8 +19,10 @@ from carousel.net import steps
 from carousel.net.errands import Errands
 from carousel.net.line import Line
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage.copy_table import OK, SUFFIXES, Record, name_of
-from carousel.storage.wire import SMALL_BYTES
+from carousel.protocol.room import TakeCopy
+from carousel.protocol.storage import Copy
+from carousel.storage.copy_table import SUFFIXES, Record, stem_of
+from carousel.storage.wire import SMALL_BYTES, PullCopy, PutCopy
 
 log = logging.getLogger(__name__)
 
@@ -30,6 +32,7 @@ class Entry:
     copy: int
     file: int
     size: int
+    edition: int  # negative if the copy is from before editions, and its name has none
     adler32: int = 0
     suffix: str = "part"
     state: Literal["arriving", "staged", "leaving"] = "arriving"
@@ -51,9 +54,16 @@ class Entry:
     def name(self) -> str:
         return f"{self.stem}.{self.suffix}"
 
+    def name_with(self, adler32: int, suffix: str) -> str:
+        return f"{stem_of(self.copy, self.file, self.size, self.edition, adler32)}.{suffix}"
+
     @property
     def stem(self) -> str:
-        return f"{self.copy}-{self.file}-{self.size}-{self.adler32}"
+        return stem_of(self.copy, self.file, self.size, self.edition, self.adler32)
+
+    @property
+    def listed(self) -> Copy:
+        return Copy(self.copy, self.file, self.size, self.edition)
 
     @property
     def idle(self) -> bool:
@@ -64,12 +74,16 @@ class Entry:
     @property
     def record(self) -> Record:
         suffix = SUFFIXES.index(self.suffix)
-        return self.copy, self.file, self.size, self.adler32, suffix, self.unchecked
+        return self.copy, self.file, self.size, self.edition, self.adler32, suffix, self.unchecked
+
+
+def copy_of(order: PutCopy | PullCopy | TakeCopy) -> Copy:
+    return Copy(order.copy, order.file, order.size, order.edition)
 
 
 def entry_of(record: Record) -> Entry:
-    copy, file, size, adler32, suffix, unchecked = record
-    entry = Entry(copy, file, size, adler32, SUFFIXES[suffix], "staged")
+    copy, file, size, edition, adler32, suffix, unchecked = record
+    entry = Entry(copy, file, size, edition, adler32, SUFFIXES[suffix], "staged")
     entry.unchecked, entry.batched = unchecked, size <= SMALL_BYTES
     return entry
 
@@ -87,8 +101,7 @@ def check(entry: Entry, size: int, adler32: int, wanted_adler32: int) -> None:
 
 
 def rename(entry: Entry, prefix: str, adler32: int, suffix: str) -> None:
-    name = name_of((entry.copy, entry.file, entry.size, adler32, SUFFIXES.index(suffix), False))
-    os.rename(prefix + entry.name, prefix + name)
+    os.rename(prefix + entry.name, prefix + entry.name_with(adler32, suffix))
     entry.adler32, entry.suffix = adler32, suffix
 
 
@@ -145,7 +158,7 @@ class Arrival:
     async def pour(self, errands: Errands, line: Line, start: bytes, adler32: int) -> None:
         """Do all of the above in one errand. The bytes are `start`, and then the line's."""
         entry = self._spend(adler32)
-        settled = name_of((entry.copy, entry.file, entry.size, adler32, OK, False))
+        settled = entry.name_with(adler32, "ok")
         errand = (
             steps.create(self._prefix + entry.name, entry.size),
             steps.pour(start, entry.size),

@@ -1,6 +1,6 @@
-"""Keeps the share of the cap that a node was last given, and what its copies' file ids mean.
+"""Keeps the share of the cap that a node was last given.
 
-A restored catalog knows neither, so it asks the nodes.
+A restored catalog does not know the share, so it asks the nodes.
 """
 
 import asyncio
@@ -13,6 +13,7 @@ import msgspec
 
 from carousel import files
 from carousel.protocol.storage import Sharing
+from carousel.storage.old_copies import OLD_FILE
 from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
@@ -22,13 +23,14 @@ class LastShare:
     def __init__(self, path: Path) -> None:
         self._path, self._thread = path, Threads(1, "share").started()
         self._saving: asyncio.Future[None] | None = None
-        self._sharing_path = path.with_name("sharing")
+        self._sharing_path = path.with_name("shared-with")
         self.share_bytes: int | None = None
         self.sharing, self.joining = Sharing(), 0
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
             share, _, joining = path.read_bytes().partition(b"\n")
             self.joining = int(joining or 0)
-            self.sharing = msgspec.json.decode(self._sharing_path.read_bytes(), type=Sharing)
+            stored = self._sharing_path if self._sharing_path.exists() else path.with_name(OLD_FILE)
+            self.sharing = msgspec.json.decode(stored.read_bytes(), type=Sharing)
             self.share_bytes = int(share)  # it proves nothing without the other
         self._saved_sharing = self.sharing
 
@@ -61,9 +63,6 @@ class LastShare:
                 self._saved_sharing = sharing
         except OSError as error:
             log.error("%s cannot be written: %s", self._sharing_path, error)
-            if sharing.files_edition != self._saved_sharing.files_edition:
-                with contextlib.suppress(OSError):  # or a restore would take new copies for old
-                    self._sharing_path.unlink()
         try:
             files.write_in_place(self._path, b"%20d\n%20d\n" % (share_bytes, joining))
         except OSError as error:  # the node still has to serve what it has

@@ -28,6 +28,7 @@ from carousel.protocol.worker import Input
 from carousel.storage import in_use, port_demux, probe, salvage, scrub, server
 from carousel.storage.buffer import Buffer
 from carousel.storage.client import StorageClient
+from carousel.storage.entry import copy_of
 from carousel.storage.export import Exporter, identity
 from carousel.storage.last_share import LastShare
 from carousel.storage.output_index import Layout
@@ -299,7 +300,7 @@ class StorageNode:
             return order.size
 
         try:
-            await self.buffer.receive(order.copy, order.file, order.size, order.adler32, pour)
+            await self.buffer.receive(copy_of(order), order.adler32, pour)
         except CarouselError as error:
             log.info("cannot take a copy over", extra={"cause": str(error)})
             self.buffer.delete([order.copy], "lost", unless_whole=True)  # a refusal is news too

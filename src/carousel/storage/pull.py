@@ -32,7 +32,7 @@ from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage import disk, mounted, ranges, wire
 from carousel.storage.buffer import Buffer
-from carousel.storage.entry import Arrival
+from carousel.storage.entry import Arrival, copy_of
 from carousel.storage.meter import Meter
 from carousel.threads import Threads
 
@@ -228,9 +228,7 @@ class Puller:
             )
         elif order.trust not in self._trusts:
             raise NotFound("the storage node has not been told whom to trust")
-        elif arrival := self._buffer.expect(
-            order.copy, order.file, order.size, partial(self._stop, pull)
-        ):
+        elif arrival := self._buffer.expect(copy_of(order), partial(self._stop, pull)):
             pull.arrival = arrival
             pull.split()
             pull.download = self._loop.create_task(self._begin(pull, self._trusts[order.trust]))
@@ -397,7 +395,7 @@ class Puller:
                 if size_bytes != order.size:
                     raise Corrupt(f"what was read has {size_bytes} bytes, not {order.size}")
                 admitted = True
-                await self._buffer.receive(order.copy, order.file, order.size, order.adler32, pour)
+                await self._buffer.receive(copy_of(order), order.adler32, pour)
         except mounted.Unreadable as error:
             if descriptors.are_lacking(error.__cause__):
                 raise descriptors.Lacking(f"the storage node cannot open {error}") from None

@@ -16,6 +16,7 @@ from carousel.net.errands import Errands
 from carousel.storage import probe, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.channel import Outbox
+from carousel.storage.entry import copy_of
 from carousel.storage.meter import Meter
 from carousel.storage.open_channels import OpenChannel, OpenChannels
 from carousel.storage.outputs import Outputs
@@ -147,7 +148,7 @@ class Server:
             outbox.add(number, wire.Reply(*self._buffer.get(request.copy)))
         elif isinstance(request, wire.PutCopy):
             put = request
-            self._buffer.put(put.copy, put.file, put.size, put.adler32, put.data, stored)
+            self._buffer.put(copy_of(put), put.adler32, put.data, stored)
         elif isinstance(request, wire.PullCopy):
             self._puller.pull(request, outbox, partial(self._pulled, number, outbox))
         elif isinstance(request, wire.DropPull):

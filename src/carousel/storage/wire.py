@@ -38,6 +38,7 @@ class PutCopy(_Request):
     size: Number
     adler32: int
     data: bytes
+    edition: Number = 0
 
 
 class PullCopy(_Request):
@@ -52,6 +53,7 @@ class PullCopy(_Request):
     trust: bytes  # the digest of a Trust that the node has been sent
     token_hosts: list[str] = []  # patterns: where else a redirect may take the token
     has_ranges: bool = False  # the source serves several ranges of a file at once
+    edition: Number = 0
 
 
 class DropPull(_Request):

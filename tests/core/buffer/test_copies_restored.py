@@ -4,15 +4,15 @@ import random
 
 import pytest
 
-from carousel.core.buffer.validity import are_valid
-from carousel.core.catalog import editions, snapshot
+from carousel.core.buffer.validity import are_valid, identify
 from carousel.core.catalog import records as r
+from carousel.core.catalog import snapshot
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
-from carousel.protocol import listing
+from carousel.protocol import editions, listing
 from carousel.protocol.base import first_id
-from carousel.protocol.storage import FilesChange, Sharing, StorageHello
+from carousel.protocol.storage import Copy, Staged, StorageHello
 from tests.support.changing_sites import correct
-from tests.support.expected_failures import known, need
+from tests.support.expected_failures import need
 from tests.support.restores import last_orders
 from tests.support.scheduler import Site, each, inventory, task_table, tidy
 
@@ -73,22 +73,57 @@ def test_claimed_files_outlast_a_restore(lossless):
     assert max(site.reads.values()) == 1
 
 
-def test_they_are_read_again_if_the_nodes_remember_nothing():
-    site, backup = staging()
+@pytest.mark.parametrize(
+    ("known", "stay"),
+    [("nothing", False), ("the backup's", True), ("a forgotten one", False), ("void", False)],
+)
+def test_copies_with_no_edition_stay_only_if_their_node_knew_an_edition_of_the_backup(known, stay):
+    site, backup = staging(files=30)
+    correct(site, tidy(30), [25])
+    edition = {
+        "nothing": editions.UNKNOWN,
+        "the backup's": editions.as_of(0),
+        "a forgotten one": editions.as_of(site.catalog.site.files_edition),
+        "void": editions.VOID,
+    }[known]
+    for node in site.nodes.storage.values():
+        node.staged = {n: Copy(n, it.file, it.size, edition) for n, it in node.staged.items()}
     before = site.staged()
     site.restore(backup)
-    for _, hello in site.nodes.wire.sent:
-        if isinstance(hello, StorageHello):
-            hello.last_sharing = Sharing()
     site.wait(2_000)
-    assert len(before) == len(site.staged()) == 20 and not before.keys() & site.staged().keys()
+    assert len(before) == len(site.staged()) == 20
+    assert len(before.keys() & site.staged().keys()) == 20 * stay
 
 
-@pytest.mark.parametrize("most_changes", [2, 64])
-def test_of_forgotten_corrections_only_the_corrected_files_are_read_again(
-    monkeypatch, most_changes
-):
-    monkeypatch.setattr(editions, "MAX_CHANGES", most_changes)
+def test_a_copy_of_a_forgotten_correction_that_arrives_after_the_restore_is_not_used():
+    site, backup = staging()
+    correct(site, tidy(20), [3])
+    site.wait(1_000)
+    ((node, copy),) = [
+        (node, it)
+        for node in site.nodes.storage.values()
+        for it in node.staged.values()
+        if it.edition
+    ]
+    node.arriving[copy.copy] = node.staged.pop(copy.copy)
+    site.restore(backup)
+    site.wait(0)
+    node.staged[copy.copy] = node.arriving.pop(copy.copy, copy)
+    site.engine.receive(site.now, node.peer, [Staged([copy])])
+    assert not site.engine.scheduler.buffer.servable[3]
+
+
+def test_a_read_for_a_forgotten_correction_that_tape_still_has_on_order_is_not_used():
+    site, backup = staging()
+    correct(site, tidy(20), [3])
+    site.until(lambda: 3 in site.engine.scheduler.buffer.ordered)
+    ordered = site.engine.scheduler.buffer.ordered[3].id
+    site.restore(backup)
+    site.wait(2_000)
+    assert len(site.staged()) == 20 and ordered not in site.staged()
+
+
+def test_of_forgotten_corrections_only_the_corrected_files_are_read_again():
     site, backup = staging()
     for files in ([3, 4, 11], [7], [19]):
         correct(site, tidy(20), files)
@@ -100,14 +135,9 @@ def test_of_forgotten_corrections_only_the_corrected_files_are_read_again(
     assert {before[copy] for copy in before.keys() - site.staged().keys()} == {3, 4, 7, 11, 19}
 
 
-@pytest.mark.parametrize("seed", range(10))
-def test_no_history_of_corrections_and_restores_makes_a_copy_pass_for_other_bytes(
-    monkeypatch, seed
-):
+@pytest.mark.parametrize("seed", range(20))
+def test_no_history_of_corrections_and_restores_makes_a_copy_pass_for_other_bytes(seed):
     """Any backup may be restored, of any branch. Nodes miss events, and may never have deleted."""
-    monkeypatch.setattr(editions, "MAX_CHANGES", 3)
-    monkeypatch.setattr(editions, "MAX_SPANS", 3)
-    monkeypatch.setattr(editions, "LEAST_SPANS", 1)
     draw, table = random.Random(seed), tidy(40)
     site, early = (Backups(it, pools={"grid": (1, 1)}) for it in (table, table.slice(0, 8)))
     site.blobs = early.blobs
@@ -115,7 +145,9 @@ def test_no_history_of_corrections_and_restores_makes_a_copy_pass_for_other_byte
     site.submit("reco", each(range(8)), seconds=50_000)
     meant, made = [0] * 8, {}  # the turn that gave each file its bytes; and each copy ever made
     backups = [(site.back_up(), meant.copy())]
+    meant_from = {0: meant.copy()}  # by the first copy's number: what a read ordered then was for
     for turn in range(1, 25):
+        next_id = site.engine.context.next_id
         away = draw.choice([None, None, *site.nodes.storage.values()])
         if away:
             away.kill(site.now)
@@ -132,18 +164,21 @@ def test_no_history_of_corrections_and_restores_makes_a_copy_pass_for_other_byte
                 backup, then = draw.choice(backups)
                 site.restore(backup)
                 meant = then.copy()
+        meant_from[next_id] = meant.copy()
         site.wait(draw.choice([1, 200]))
         for name, node in site.nodes.storage.items():
-            new = [row for row in node.staged.values() if row.copy not in made]
-            made |= {row.copy: (name, row, meant[row.file]) for row in new}
+            for row in node.staged.values():
+                ordered_for = meant_from[max(it for it in meant_from if it <= row.copy)]
+                made[row.copy] = name, row, ordered_for[row.file]
         if away:
             away.restart(site.now)
             site.dial()
             site.wait(1)
         for name, row, content in made.values():
             store = site.engine.scheduler.buffer.stores[site.catalog.node_ids[name]]
-            if are_valid(site.catalog.files, store, listing.pack([row]))[0]:
-                assert content == meant[row.file]
+            rows = identify(site.catalog, listing.pack_listed([row]))
+            is_right = row.file < len(meant) and content == meant[row.file]
+            assert are_valid(site.catalog.files, store, rows)[0] == is_right
         backups.append((site.back_up(), meant.copy()))
 
 
@@ -163,7 +198,7 @@ def test_unchanged_files_outlast_the_restore_of_a_correction_that_was_undone():
     [
         [65],
         [2_000, 2_000],
-        pytest.param([4_200], marks=known("journal/bugs/restore-deletes-claimed-files.md")),
+        [4_200],
     ],
     ids=str,
 )
@@ -178,16 +213,6 @@ def test_unchanged_files_outlast_a_restore_that_forgets_scattered_corrections(pl
     site.wait(2_000)
     read_again = {before[copy] for copy in before.keys() - site.staged().keys()}
     assert read_again == {file for file in files if file < 20}
-
-
-def test_what_nodes_remember_of_corrections_is_bounded():
-    changes = []
-    for edition in range(100):
-        ids = range(edition, 10**6, 150)
-        changes = editions.with_change(
-            changes, FilesChange((edition,), editions.spans_of(ids, ids))
-        )
-    assert sum(len(change.spans) for change in changes) <= 2 * editions.MAX_SPANS
 
 
 def test_files_from_before_another_restore_outlast_a_second_one_of_the_same_backup():

@@ -132,12 +132,12 @@ def test_a_snapshot_stays_as_it_was_while_the_catalog_goes_on(either_form, seed,
     assert snapshot.take(history.catalog, whole=False)[1] not in ({}, pages)
 
 
-def test_copies_from_before_a_restore_are_void_also_on_a_node_that_the_backup_lacks():
+def test_copies_from_before_a_restore_may_be_in_the_way_also_on_a_node_that_the_backup_lacks():
     catalog = Catalog()
     catalog.apply(r.NodeJoined(0, "s1", 1, "url/s1", 600))
     catalog.apply(r.RestoredFromBackup(0, 1_000))
     catalog.apply(r.NodeJoined(0, "s2", 1, "url/s2", 600))
-    assert [node.copy_floor for node in catalog.site.nodes] == [1_000, 1_000]
+    assert [node.write_off_floor for node in catalog.site.nodes] == [1_000, 1_000]
 
 
 @pytest.mark.parametrize("more", [5, 100])  # into the spare rows, and past them

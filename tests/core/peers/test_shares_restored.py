@@ -5,7 +5,7 @@ import pytest
 from carousel.core.catalog.records import RestoredFromBackup
 from carousel.protocol.base import first_id
 from carousel.protocol.commands import ChangeNode
-from carousel.protocol.storage import StorageHello
+from carousel.protocol.storage import Copy, StorageHello
 from tests.support.node_faults import bring_back
 from tests.support.restores import restore, roomy_site
 from tests.support.scheduler import Site, each, tidy
@@ -24,6 +24,8 @@ def test_the_room_of_a_node_that_is_away_is_not_lent_after_a_restore(ending):
     site.submit("reco", each(range(120)), seconds=5_000)
     site.wait(1_000)
     nodes["s1"].kill(site.now)
+    for node in nodes.values():  # copies with no edition go at the restore, and free the shares
+        node.staged = {n: Copy(n, it.file, it.size) for n, it in node.staged.items()}
     for facts in site.catalog.site.nodes:
         facts.draining, facts.share_bytes = False, site.cap_bytes // 4
     site.catalog.apply(RestoredFromBackup(site.now, first_id(3)))

@@ -26,7 +26,14 @@ from carousel.core.buffer.store import (
     Store,
 )
 from carousel.core.buffer.table import UNKNOWN_S
-from carousel.core.buffer.validity import are_known, are_valid, is_valid, look_up
+from carousel.core.buffer.validity import (
+    are_known,
+    are_valid,
+    identify,
+    identify_each,
+    is_valid,
+    look_up,
+)
 from carousel.core.catalog.bulk import extended
 from carousel.core.context import Context
 from carousel.core.interface import Peer
@@ -200,6 +207,13 @@ class Buffer(Room):
         else:
             self._move(copy, DELETING)
         return copy
+
+    def told_staged(self, store: Store, rows: list[storage.Copy]) -> list[Copy]:
+        """Do as `staged` for a node's news, which may have copies that another leader ordered."""
+        known = store.copies
+        if not all((copy := known.get(row.copy)) and copy.state is ORDERED for row in rows):
+            rows = identify_each(self._context.catalog, rows)
+        return self.staged(store, rows)
 
     def staged(self, store: Store, rows: list[storage.Copy]) -> list[Copy]:
         """Return the copies that have arrived. Those that nobody claims are on their way out."""
@@ -520,14 +534,16 @@ class Buffer(Room):
         """Square the books with a node's listing, and return the copies with objects that it has
         staged. `expected` are those whose reads are not yet accounted for.
         """
-        rows, table = listing.staged_in(hello), store.table
+        catalog, table = self._context.catalog, store.table
+        rows = identify(catalog, listing.staged_in(hello))
+        arriving = identify_each(catalog, hello.arriving)
         store.aside = NO_ROWS
         self._forget_backlog(store)
-        for row in hello.arriving:
+        for row in arriving:
             if copy := self.by_file.find(store, row.copy, row.file):
                 store.copies[copy.id] = copy
         whole = set(rows["copy"][among(rows["copy"], store.copies)].tolist())
-        listed = whole | {row.copy for row in hello.arriving}
+        listed = whole | {row.copy for row in arriving}
         for copy in list(store.copies.values()):
             copy.whole &= copy.id in whole
             copy.synced = None  # the question, or its answer, may have been lost
@@ -535,7 +551,7 @@ class Buffer(Room):
                 store.marked[copy.id] = copy
             elif copy.id not in listed and (copy.state is STAGED or copy not in expected):
                 self.give_up(copy)
-        for row in hello.arriving:
+        for row in arriving:
             if row.copy not in store.copies:
                 self.adopt(store, row.copy, row.file, row.size)
         known = table.has(rows)

@@ -149,6 +149,7 @@ class Mover:
         new = self._buffer.reserve_second(old, failures, shunned)
         if new and (peer := new.store.node.peer) is not None:
             adler32 = self._files.adler32.item(old.file)
-            order = TakeCopy(new.id, old.file, old.size, adler32, old.store.name, old.id)
+            source, edition = (old.store.name, old.id), self._files.floor.item(old.file)
+            order = TakeCopy(new.id, old.file, old.size, adler32, *source, edition)
             self._context.send(peer, order)
         return new

@@ -1,7 +1,5 @@
 """Whether a copy has the bytes that the inventory now means by its file: for one, and for many."""
 
-from itertools import groupby
-from operator import attrgetter
 from typing import Any
 
 import numpy as np
@@ -9,29 +7,47 @@ from numpy.typing import NDArray
 
 from carousel.core.buffer.store import Copy, Store
 from carousel.core.catalog.files import Files
+from carousel.core.catalog.state import Catalog
 from carousel.core.plan.demand import Flags, Ints
+from carousel.protocol import editions, listing, storage
 from carousel.protocol.listing import Rows
+
+NO_FILE = -1
+
+
+def identify(catalog: Catalog, listed: Rows) -> Rows:
+    """Return a node's rows without their editions. A copy that was read for an entry which this
+    catalog has never had, as after a restore, gets `NO_FILE`.
+    """
+    site, rows = catalog.site, listing.without_editions(listed)
+    edition, floor = listed["edition"], look_up(catalog.files.floor, rows["file"])
+    # A copy below the floor keeps its file. It is invalid anyway, and may be on the books.
+    if len(other := np.flatnonzero((edition != floor) & (rows["copy"] >= floor))):
+        history = [site.files_edition, *(it for past in site.files_changes for it in past.since)]
+        is_ours = np.isin(edition[other], [editions.as_of(it) for it in history])
+        is_ours |= (edition[other] == editions.UNKNOWN) & (
+            rows["copy"][other] >= site.restored_floor
+        )
+        rows["file"][other[~is_ours]] = NO_FILE
+    return rows
+
+
+def identify_each(catalog: Catalog, copies: list[storage.Copy]) -> list[storage.Copy]:
+    """Do as `identify` for the copies in a message."""
+    return listing.unpack(identify(catalog, listing.pack_listed(copies))) if copies else []
 
 
 def is_valid(inventory: Files, copy: Copy) -> bool:
     file = copy.file
     if not 0 <= file < len(inventory) or inventory.size.item(file) != copy.size:
         return False
-    node = copy.store.node.facts
-    voids = node.voids if node.voids and copy.id < node.voids[-1].floor else ()
-    if voids and any(copy.id < v.floor and v.first_file <= file <= v.last_file for v in voids):
-        return False
-    return copy.id >= max(node.copy_floor, int(inventory.floor[file]))
+    return copy.id >= max(copy.store.node.facts.copy_floor, int(inventory.floor[file]))
 
 
 def are_valid(inventory: Files, store: Store, rows: Rows) -> Flags:
     files = rows["file"].astype(np.intp)
     valid = are_known(inventory, files) & (look_up(inventory.size, files) == rows["size"])
     floor = np.maximum(look_up(inventory.floor, files), store.node.facts.copy_floor)
-    for void_floor, voids in groupby(store.node.facts.voids, attrgetter("floor")):
-        firsts, lasts = np.sort([(void.first_file, void.last_file) for void in voids], axis=0).T
-        outside = firsts.searchsorted(files, "right") == lasts.searchsorted(files)
-        valid &= (rows["copy"] >= void_floor) | outside
     return np.asarray(valid & (rows["copy"] >= floor))
 
 

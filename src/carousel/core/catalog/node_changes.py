@@ -23,11 +23,6 @@ def _share_changed(site: SiteFacts, record: r.ShareChanged) -> None:
             site.learned_doubt_bytes = max(site.learned_doubt_bytes, counted_bytes)
             site.learned_doubts[node.id] = counted_bytes
         site.learned_total_bytes = max(site.learned_total_bytes, record.total_bytes)
-        known = record.files_edition
-        if known is not None and known <= site.backup_files_edition:
-            node.keep_copies([])
-        elif record.voids is not None:
-            node.keep_copies(record.voids)
     node.share_bytes, node.share_known = record.share_bytes, True
 
 

@@ -4,13 +4,18 @@ import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
-from carousel.core.catalog import editions, suspicion
 from carousel.core.catalog import records as r
+from carousel.core.catalog import suspicion
 from carousel.core.catalog.groups import Groups
 from carousel.core.catalog.hooks import Hooks
 from carousel.core.catalog.node import Node
 from carousel.core.catalog.people import People
-from carousel.protocol.storage import FilesChange
+
+
+class FilesChange(msgspec.Struct, array_like=True, frozen=True):
+    """A correction or a restore, after which some files' ids may mean other bytes."""
+
+    since: tuple[int, ...]  # the `files_edition` before it, or before each that it stands for
 
 
 class SiteFacts(msgspec.Struct):
@@ -43,9 +48,8 @@ class SiteFacts(msgspec.Struct):
     learned_doubt_bytes: int = 0  # the largest of the shares that count, among restarted nodes'
     learned_doubts: dict[int, int] = {}  # each of those, by node. Releases up to 0.4.0 kept none
     corrected_floor: int = 0  # of the latest FilesCorrected
-    backup_files_edition: int = 0  # `files_edition` just before the latest restore
     reliefs: dict[str, r.TapeRelieved] = {}  # the latest, by library
-    files_changes: list[FilesChange] = []  # see `editions`
+    files_changes: list[FilesChange] = []  # for copies that have no edition of their own
     suspicions: dict[int, dict[int, suspicion.Suspicion]] = {}  # by campaign, then by task
     sequels_owed: list[str] = []  # see SequelOwed
     spells: dict[int, suspicion.Spell] = {}  # by campaign, of those whose tasks all fail
@@ -73,10 +77,8 @@ class SiteFacts(msgspec.Struct):
         """A number that rises whenever a file's id may come to mean other bytes."""
         return max(self.restored_floor, self.corrected_floor)
 
-    def end_edition(self, firsts: ArrayLike, lasts: ArrayLike) -> None:
-        """Note that the ids from each of the `firsts` to its last may now mean other bytes."""
-        change = FilesChange((self.files_edition,), editions.spans_of(firsts, lasts))
-        self.files_changes = editions.with_change(self.files_changes, change)
+    def end_edition(self) -> None:
+        self.files_changes = [*self.files_changes, FilesChange((self.files_edition,))]
 
     def note_suspicions(self, record: r.Suspected) -> None:
         for campaign, task, its in record.tasks:

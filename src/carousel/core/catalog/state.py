@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 from carousel import units
 from carousel.core.catalog import (
     deliveries,
-    editions,
     failure_groups,
     history,
     mentions,
@@ -305,9 +304,9 @@ class Catalog:
     def _files_corrected(self, record: r.FilesCorrected) -> None:
         resized, growth = self._resized_by(record)
         self.files.correct(batch := cast(FileBatch, self._attached.pop(record.blob)), record.floor)
-        self.site.end_edition(ids := np.asarray(batch.ids), ids)
+        self.site.end_edition()
         self.site.corrected_floor = record.floor
-        self.site.forget_differing(ids[batch.rewritten])
+        self.site.forget_differing(np.asarray(batch.ids)[batch.rewritten])
         for campaign, tasks, files in self.reading(resized):
             state, facts = campaign.state[tasks], campaign.facts
             more_bytes = growth[resized.searchsorted(files)]
@@ -606,9 +605,8 @@ class Catalog:
         if record.name not in self.node_ids:
             self.node_ids[record.name] = len(self.site.nodes)
             floor = self.site.restored_floor  # it may have joined in the part that a backup lacks
-            self.site.nodes.append(Node(len(self.site.nodes), record.name, copy_floor=floor))
+            self.site.nodes.append(Node(len(self.site.nodes), record.name, write_off_floor=floor))
             self.site.nodes[-1].share_known = self.site.learned_bytes is None
-            self.site.nodes[-1].backup_copy_floor = self.site.backup_files_edition
         node = self.site.nodes[self.node_ids[record.name]]
         node.incarnation, node.url, node.twin = record.incarnation, record.url, record.twin
         node.most_bytes, node.standing, node.joining = record.most_bytes, "good", record.joining
@@ -677,8 +675,7 @@ class Catalog:
         history.note_claims(self.campaigns[record.campaign], record)
 
     def _restored(self, record: r.RestoredFromBackup) -> None:
-        self.site.backup_files_edition = self.site.files_edition
-        self.site.end_edition([len(self.files)], [editions.NO_LAST_FILE])
+        self.site.end_edition()
         self.site.restored_floor, self.site.learned_doubt_bytes = record.floor, 0
         self.site.learned_bytes, self.site.learned_doubts = None if record.keeps_shares else 0, {}
         self.site.learned_edition, self.site.sharing_edition = 0, record.floor
@@ -688,9 +685,8 @@ class Catalog:
             if not record.lossless:
                 deliveries.doubt(campaign, record)
         for node in self.site.nodes:
-            node.backup_copy_floor = node.copy_floor
-            if not record.lossless:  # until it shows that its copies' file ids mean the same files
-                node.copy_floor = record.floor
+            if not record.lossless:  # its copies may be far along the sweep, and so in the way
+                node.write_off_floor = record.floor
             node.share_known = record.keeps_shares  # also if it was destroyed then
         for number in record.redone:
             self.campaigns[number].root.facts.redo_forgotten = True

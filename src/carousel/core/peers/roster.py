@@ -3,9 +3,6 @@
 import math
 from collections.abc import Callable, Iterable
 
-from msgspec.structs import replace
-
-from carousel.core.catalog import editions
 from carousel.core.catalog import records as r
 from carousel.core.catalog.node import Node
 from carousel.core.context import Context
@@ -102,10 +99,10 @@ class Roster:
         self._enrol(sharing.nodes)
         held_bytes = int(staged_in(hello)["size"].sum()) + sum([c.size for c in hello.arriving])
         share_bytes = max(hello.last_share_bytes or 0, held_bytes)
-        told = sharing.total_bytes, sharing.edition, sharing.files_edition
-        restarted, site = not hello.share_bytes, context.catalog.site
-        voids = editions.voids_since(site.files_changes, sharing, site.restored_floor)
-        context.record(r.ShareChanged(context.now, facts.id, share_bytes, *told, restarted, voids))
+        told = share_bytes, sharing.total_bytes, sharing.edition
+        context.record(
+            r.ShareChanged(context.now, facts.id, *told, restarted=not hello.share_bytes)
+        )
 
     def _enrol(self, names: Iterable[str]) -> None:
         """Nodes that a backup lacks count as written off, so that they are waited for, shown and
@@ -277,8 +274,7 @@ class Roster:
             context.record(r.ShareChanged(context.now, facts.id, share_bytes))
         # After the cap was lowered, the others may hold more than it leaves for them.
         left_bytes = max(facts.share_bytes + min(spare_bytes, 0), 0)
-        floor = context.catalog.site.read_floor
-        sharing = replace(self._sharing, voids=facts.all_voids())
+        floor, sharing = context.catalog.site.read_floor, self._sharing
         order = SetShare(min(left_bytes, due_bytes), floor, sharing, node.spared, facts.joining)
         # Work may come, or the target rise again, before the node has answered.
         node.granted_bytes = min(node.granted_bytes, order.share_bytes)

@@ -43,8 +43,7 @@ def sharing(settings: Settings, catalog: Catalog) -> Sharing:
     held_bytes = sum([node.share_bytes for node in site.nodes if node.share_known])
     names = sorted(settings.storage_nodes.keys() | catalog.node_ids.keys())
     total_bytes = max(settings.cap_bytes, site.learned_total_bytes, held_bytes)
-    files = site.files_edition, tuple(site.files_changes)
-    return Sharing(total_bytes, tuple(names), site.sharing_edition, *files)
+    return Sharing(total_bytes, tuple(names), site.sharing_edition)
 
 
 def unheard_bytes(settings: Settings, catalog: Catalog) -> int:

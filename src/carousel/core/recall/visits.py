@@ -6,6 +6,7 @@ from itertools import chain
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import ORDERED, Copy, Store
+from carousel.core.buffer.validity import NO_FILE
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.plan.demand import Ints
@@ -354,7 +355,9 @@ class Visits:
         copy = self._buffer.by_file.find(store, read.copy, read.file) or visit.pending.get(
             read.copy
         )
-        copy = copy or self._buffer.adopt(store, read.copy, read.file, read.size)
+        # A read from before a restore may be for an entry that this catalog has never had.
+        file = NO_FILE if read.copy < self._context.catalog.site.restored_floor else read.file
+        copy = copy or self._buffer.adopt(store, read.copy, file, read.size)
         if not copy.in_use or not self._files.claims[copy.file]:
             visit.library.take_back.append(copy.id)
         if copy.in_use:

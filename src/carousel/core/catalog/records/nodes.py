@@ -1,7 +1,6 @@
 """Records about storage nodes and tape services, and restores from a backup."""
 
 from carousel.core.catalog.records.base import Record
-from carousel.protocol.storage import Void
 from carousel.protocol.tape import MAIN
 
 
@@ -25,9 +24,8 @@ class ShareChanged(Record):
     share_bytes: int
     total_bytes: int = 0  # if the node has told it after a restore: what it was a part of
     sharing_edition: int = 0  # of that `Sharing`; or, if a known share is lowered, the new one
-    files_edition: int | None = None  # likewise of that `Sharing`
+    files_edition: int | None = None  # only read, from stored logs; it has no effect
     restarted: bool = False  # since it was given that share, so its disk may be an old one
-    voids: list[Void] | None = None  # if that edition stems from the backup's: see `editions`
 
 
 class SharesKnown(Record):
