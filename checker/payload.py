@@ -44,7 +44,8 @@ def recorder(record: str) -> Recorder:
 
 def circumstances(paths: tuple[str, ...]) -> dict[str, int]:
     """Count the runs that this process has had before, and the inputs that it reads in place."""
-    return {"earlier": next(_runs), "in_place": sum(map(os.path.islink, paths))}
+    in_place = sum(bool(os.statvfs(path).f_flag & os.ST_RDONLY) for path in paths)
+    return {"earlier": next(_runs), "in_place": in_place}
 
 
 def environment(record: Path, seconds: float) -> dict[str, str]:
