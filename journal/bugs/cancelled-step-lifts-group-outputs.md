@@ -1,5 +1,7 @@
 # A cancelled step lifted a group's `--outputs`
 
+**Ended** by [counting every output](../group-outputs.md), which replaces the fix below. The rest of this entry tells of the time before.
+
 Found by a model tester, on real processes, with the script `hunches/cancelled-step-lifts-group-outputs.py`.
 
 **How it showed.** With `drop`, a dead destination and one cancelled step, a group kept 600 kB against a limit of 50 kB.
@@ -14,7 +16,7 @@ Found by a model tester, on real processes, with the script `hunches/cancelled-s
 
 **Cost.** An intermediate campaign with no step stops at its group's limit, until the step is submitted.
 
-**Open: what a step had gathered before its cancel** can exceed the limit. A sum whose inputs are larger than the limit can run only if they are free of it. Once it is cancelled, they could be brought under the limit only by deleting outputs that no step has read.
+**What a step had gathered before its cancel** could exceed the limit. A sum whose inputs are larger than the limit can run only if they are free of it. Once it is cancelled, they could be brought under the limit only by deleting outputs that no step has read.
 So one of three promises must give. The group [begins no further production](cancelled-sums-pile-up.md) until it has deleted them, or another step reads them. `test_what_a_cancelled_sum_had_gathered_is_within_the_limit` is expected to fail.
 
 Three ways were built, and tried in virtual time on 40 outputs with a limit of five.

@@ -1,5 +1,7 @@
 # Each cancelled sum took a group further past its `--outputs`
 
+**Ended** by [counting every output](../group-outputs.md), which replaces the fix below. The rest of this entry tells of the time before.
+
 Found by a model, while trying to fix [what a cancelled step leaves](cancelled-step-lifts-group-outputs.md), and then shown on real processes.
 
 **How it showed.** A group with a limit of 50 kB kept 300 kB after its sum was cancelled. It submitted the production again, and made 300 kB more. We had written that such a group gets no more room.

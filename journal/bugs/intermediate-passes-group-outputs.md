@@ -1,5 +1,7 @@
 # A group kept many times its `--outputs` beside a step that only failed
 
+**Ended** by [counting every output](../group-outputs.md), which replaces the fix below. The rest of this entry tells of the time before.
+
 Found by a model tester, on real processes, with the script `crowds/intermediate-passes-group-outputs.py`.
 
 **How it showed.** An intermediate campaign made 600 kB beside a step whose tasks all failed. The step was cancelled, and the outputs stayed, uncounted, against a limit of 50 kB.

@@ -1,6 +1,8 @@
 # Outputs that stayed for an unread file lifted a group's `--outputs`
 
-**Open** in part: see the end. Found by a model, on real processes. It breaks G6. 0.4.0 has it too.
+**Ended** by [counting every output](../group-outputs.md), which replaces the fix below. The rest of this entry tells of the time before.
+
+Found by a model, on real processes. It breaks G6. 0.4.0 has it too.
 
 **How it showed.** Each intermediate output had a log that the step's pattern did not match, so none was removed. A group with a limit of 50 kB kept 407 kB, with both campaigns done. It was the same behind a suspended sum, and a dead destination.
 

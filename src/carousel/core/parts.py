@@ -37,9 +37,9 @@ class Parts:
         self.errands = Errands(context, (buffer, queues, visits, admission))
         self.blame = Blame(context, queues, self.mover)
         self.workforce = self.blame.workforce
-        self.group_room = GroupRoom(context, lambda root: self.production.leftovers(root)[0])
+        self.group_room = GroupRoom(context, lambda step: self.production.readers[step.id].starved)
         self.dispatcher = Dispatcher(
-            context, buffer, queues, self.workforce, self.group_room.quota_left
+            context, buffer, queues, self.workforce, self.group_room.room_to_start
         )
         parts = buffer, queues, visits, admission
         recall = buffer, queues, admission, self.replanner, self.errands

@@ -11,11 +11,49 @@ from carousel.protocol.commands import Destination, IssueToken, RevokeToken, Set
 from carousel.protocol.storage import ROW_BYTES
 from carousel.protocol.worker import Result
 from carousel.sim import workers
+from carousel.units import parse_size
 from tests.support.expected_failures import known
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
 
 OUTPUT_BYTES = 1 + ROW_BYTES
+
+
+def limited(outputs, files=40, **site):
+    """Return a site whose group `students` may keep so many outputs."""
+    site = Works(files, **site)
+    site.command(SetGroup(name="students", output_bytes=outputs * OUTPUT_BYTES))
+    return site
+
+
+def needs(reading, outputs):
+    """Return how many of so many outputs one task of a step reads."""
+    return outputs if "group_by" in reading else reading.get("files_per_task", 1)
+
+
+def raise_as_advised(site, *names):
+    """Check that these are held, under a new leader too, and run the command that they give."""
+    for _ in range(2):
+        site.wait(2_000)
+        rows = [site.status(name) for name in names]
+        assert [row.state for row in rows] == ["held"] * len(rows)
+        (command,) = {it for row in rows for it in row.why.commands if "group set" in it}
+        site.restart()
+    assert command.startswith("carousel group set students --outputs ")
+    site.command(SetGroup(name="students", output_bytes=(limit := parse_size(command.split()[-1]))))
+    return limit / OUTPUT_BYTES
+
+
+def settle_within(site, outputs):
+    """Run to the end, and check that the group keeps no more than it may, and is never held."""
+
+    def has_ended():
+        names = [it.name for it in site.catalog.campaigns]
+        assert sum(len(site.kept(name)) for name in names) <= outputs + 1
+        assert "held" not in {row.state for row in site.status().campaigns}
+        return all(it.ended for it in site.catalog.campaigns)
+
+    site.until(has_ended, 50_000)
 
 
 def test_a_group_stops_at_its_limit_and_goes_on_as_it_deletes():
@@ -134,7 +172,8 @@ def test_outputs_that_no_step_will_remove_count_towards_the_limit(passing, step)
         site.step("merge", "reco")
         site.tell("merge", "cancel")
     site.wait(5_000)
-    assert site.status("reco").committed == 5
+    # Some room is left for a step, unless the outputs go whether a step reads them or not.
+    assert site.status("reco").committed == (3 if step or "intermediate" in passing else 5)
 
 
 def test_those_that_a_cancelled_step_leaves_stop_the_group_until_another_reads_them():
@@ -144,17 +183,17 @@ def test_those_that_a_cancelled_step_leaves_stop_the_group_until_another_reads_t
     site.step("merge", "reco")
     site.until(lambda: site.status("merge").committed)
     site.tell("merge", "pause")
-    site.until(lambda: site.status("reco").committed >= 10)
+    site.wait(5_000)
     site.tell("merge", "cancel")
     made = site.status("reco").committed
     site.wait(5_000)
-    assert site.status("reco").committed == made
+    assert site.status("reco").committed == made and len(site.kept("reco")) <= 5
+    assert "submit the step" in site.status("reco").why.message
     site.step("again", "reco")
     site.finish("reco")
     assert made < site.status("reco").committed == 40
 
 
-@known("journal/bugs/cancelled-step-lifts-group-outputs.md")
 def test_what_a_cancelled_sum_had_gathered_is_within_the_limit():
     site = Works(40)
     site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
@@ -167,12 +206,12 @@ def test_what_a_cancelled_sum_had_gathered_is_within_the_limit():
 
 @pytest.mark.parametrize("reading", [{"group_by": "all"}, {"with_raw": True}])
 def test_a_group_that_a_cancelled_sum_left_past_its_limit_begins_no_further_production(reading):
-    site = Works(20)
-    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+    site = limited(30, files=20)
     site.head("reco", group="students", intermediate=True)
     site.step("merge", "reco", {"group_by": "all"}, seconds=10_000, group="students")
     site.wait(5_000)
     site.tell("merge", "cancel")
+    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
     site.head("reco2", group="students", intermediate=True)
     site.step("merge2", "reco2", reading, group="students")
     site.wait(2_000)
@@ -180,20 +219,20 @@ def test_a_group_that_a_cancelled_sum_left_past_its_limit_begins_no_further_prod
     site.wait(2_000)
     second = site.status("reco2")
     assert (second.committed, len(site.kept("reco"))) == (0, 20)
-    assert second.why.blocked and "outputs reco " in second.why.commands[0]
+    assert second.why.blocked and any("outputs reco " in it for it in second.why.commands)
     assert "may keep" in second.why.message
-    site.command(SetGroup(name="students", output_bytes=40 * OUTPUT_BYTES))
+    site.command(SetGroup(name="students", output_bytes=42 * OUTPUT_BYTES))
     site.until(lambda: site.status("merge2").ending == "complete")
 
 
-def test_an_intermediate_step_still_reads_the_outputs_that_fill_its_groups_room():
-    site = Works(5)
-    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+def test_a_step_of_outputs_that_fill_its_groups_room_is_held_with_the_limit_that_it_needs():
+    site = limited(5, files=5)
     site.head("reco", group="students")
     site.finish("reco")
     site.step("skim", "reco", group="students", intermediate=True)
     site.step("sum", "skim", {"group_by": "all"}, group="students")
-    site.until(lambda: site.status("skim").committed == 5)  # so they can be deleted
+    raise_as_advised(site, "skim", "sum")
+    site.settle()
 
 
 def with_a_log(every, reading=None, step_s=200, **spec):
@@ -228,6 +267,7 @@ def test_outputs_that_stay_for_an_unread_file_count_towards_the_limit(fail_over)
 @pytest.mark.parametrize("reading", [{}, {"files_per_task": 10}, {"group_by": "all"}])
 def test_a_few_such_outputs_stop_no_production(reading):
     site = with_a_log(20, reading)
+    site.command(SetGroup(name="students", output_bytes=(needs(reading, 40) + 3) * OUTPUT_BYTES))
     site.settle()
     assert len(site.kept("reco")) == 2
 
@@ -235,6 +275,7 @@ def test_a_few_such_outputs_stop_no_production(reading):
 @pytest.mark.parametrize("reading", [{}, {"files_per_task": 10}, {"with_raw": True}])
 def test_nor_do_they_if_they_come_first(reading):
     site = with_a_log(1, reading, step_s=1)
+    site.command(SetGroup(name="students", output_bytes=(needs(reading, 40) + 5) * OUTPUT_BYTES))
     site.makes["reco"] = lambda key: ["x.root", *["log"] * (key < 4)]
     site.settle()
     assert site.kept("reco") == [0, 1, 2, 3]
@@ -244,19 +285,18 @@ def test_a_suspended_sum_does_not_let_a_group_pass_its_limit():
     site = with_a_log(100, {"group_by": "all"})
     site.tell("skim", "suspend")
     site.wait(5_000)
-    assert len(site.kept("reco")) <= 6 and "it waits for skim" in site.status("reco").why.message
+    assert len(site.kept("reco")) <= 6 and "too little for reco" in site.status("reco").why.message
     site.tell("skim", "resume")
+    raise_as_advised(site, "reco", "skim")
     site.settle()
 
 
-@known("journal/bugs/unread-file-lifts-group-outputs.md")
 def test_outputs_that_waited_for_a_sum_and_then_stay_are_within_the_limit():
     site = with_a_log(1, {"group_by": "all"})
     site.wait(5_000)
     assert len(site.kept("reco")) <= 6
 
 
-@known("journal/bugs/unread-file-lifts-group-outputs.md")
 def test_read_outputs_that_a_dead_destination_lacks_count_towards_the_limit():
     site = with_a_log(100, destination=Destination(url="/dead"))
     site.wait(5_000)
@@ -270,17 +310,71 @@ def test_a_failing_step_does_not_let_a_group_pass_its_limit():
     site.step("merge", "reco", fails=dict.fromkeys(range(40), FOR_GOOD))
     site.wait(5_000)
     reco = site.status("reco")
-    assert reco.committed == 5 and "it waits for merge" in reco.why.message
+    assert reco.committed == 4 and "it waits for merge" in reco.why.message
+    assert "carousel retry merge" in reco.why.commands
 
 
-@pytest.mark.parametrize(
-    "reading", [{}, {"files_per_task": 8}, {"group_by": "all"}, {"with_raw": True}]
-)
-def test_a_sound_production_ends_under_a_limit_that_holds_only_its_results(reading):
-    site = Works(16)
-    site.command(SetGroup(name="students", output_bytes=2 * OUTPUT_BYTES))
+READINGS = [{}, {"files_per_task": 8}, {"group_by": "all"}, {"with_raw": True}]
+
+
+def three_stages(site, reading):
     site.head("reco", group="students", intermediate=True)
     site.step("skim", "reco", reading, seconds=500, group="students", intermediate=True)
     site.step("sum", "skim", {"group_by": "all"}, group="students")
+
+
+def least_for_three_stages(reading):
+    """Room for all that `sum` reads but one, the inputs of that one, and a byte to commit in."""
+    return 16 // needs(reading, 16) + needs(reading, 16)
+
+
+@pytest.mark.parametrize("reading", READINGS)
+def test_a_production_ends_under_the_least_limit_that_holds_it(reading):
+    site = limited(least := least_for_three_stages(reading), files=16)
+    three_stages(site, reading)
+    settle_within(site, least)
+
+
+@pytest.mark.parametrize("reading", READINGS)
+def test_a_production_that_cannot_fit_is_held_with_a_limit_under_which_it_ends(reading):
+    site = limited(2, files=16)
+    three_stages(site, reading)
+    advised = raise_as_advised(site, "reco", "skim", "sum")
+    assert advised <= least_for_three_stages(reading) + 8
+    settle_within(site, advised)
+
+
+def test_a_step_that_a_lowered_limit_stops_is_held_until_it_is_raised():
+    site = limited(100)
+    site.head("reco", group="students", intermediate=True)
     site.finish("reco")
-    site.until(lambda: site.status("sum").ending == "complete")
+    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+    site.step("skim", "reco", {"files_per_task": 10}, group="students")
+    settle_within(site, raise_as_advised(site, "skim"))
+
+
+def test_another_campaign_of_the_group_leaves_room_for_a_slow_step():
+    site = limited(45)
+    site.head("reco", group="students", intermediate=True)
+    site.step("skim", "reco", {"files_per_task": 10}, seconds=3_000, group="students")
+    site.tell("skim", "pause")
+    site.wait(2_000)
+    site.head("other", group="students")
+    site.wait(2_000)
+    site.tell("skim", "resume")
+    settle_within(site, 45)
+
+
+def test_first_results_of_unknown_size_leave_room_for_the_step(monkeypatch):
+    def large(*fields, **named):
+        result = Result(*fields, **named)
+        return result if result.campaign else replace(result, size=10_000)
+
+    monkeypatch.setattr(workers, "Result", large)
+    site = limited(25_000 // OUTPUT_BYTES, files=8)
+    site.set_pool("grid", up=False)
+    site.head("reco", group="students", intermediate=True)
+    site.step("skim", "reco", group="students")
+    site.wait(1_000)
+    site.set_pool("grid", up=True)
+    site.settle()

@@ -105,12 +105,6 @@ def passes_through(root: Campaign) -> bool:
     return root.spec.intermediate or (drops and bool(root.readers))
 
 
-def will_pass(root: Campaign) -> bool:
-    """Whether its outputs pass through, and a step that lets them go has yet to end."""
-    steps = (reader for reader, _ in consumers(root, root.facts.onlookers))
-    return passes_through(root) and not all(reader.ended for reader in steps)
-
-
 def priority_for_slots(campaign: Campaign) -> int:
     """A step that paces a campaign ranks at least as high, or a lesser one could stop them both."""
     step, own = campaign.step, campaign.facts.priority

@@ -1,12 +1,15 @@
 """Counts what each group keeps in the output area, and how much more it may put there.
 
 Outputs are never evicted, so room cannot be lent and taken back. Instead no group may take all that
-the others leave.
+the others leave. For that rule, outputs that pass through to a step are a second account.
+
+A group's own limit, `--outputs`, counts every output. A step can free room only by committing, and
+so its group keeps some room for it: see `quota_left` and `room_to_start`.
 """
 
 import heapq
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable
 from functools import partial
 
@@ -14,14 +17,13 @@ import numpy as np
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import consumers, will_pass
+from carousel.core.catalog.claims import consumers, live_readers, passes_through
 from carousel.core.catalog.groups import RoomLeft
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.outputs.deletion import MAX_NAMED
 from carousel.core.outputs.needs import PAGE_TASKS, count_removed, pages
 from carousel.core.outputs.room import capacity_bytes
-from carousel.protocol.commands import Reading
 from carousel.protocol.storage import FREE_AGAIN_FRACTION
 
 GROUP_FRACTION = 3 / 4  # of the room that the other groups leave
@@ -33,9 +35,10 @@ _MayRemove = _MayDrop | r.OutputsGone | r.OutputsMoved
 class GroupRoom:
     """It counts one copy of each output, at its campaign's mean size."""
 
-    def __init__(self, context: Context, leftovers: Callable[[Campaign], int]) -> None:
-        """`leftovers` counts a campaign's outputs that stay for a file which no step has read."""
-        self._context, self._catalog, self._leftovers = context, context.catalog, leftovers
+    def __init__(self, context: Context, is_starved: Callable[[Campaign], bool]) -> None:
+        """`is_starved` says whether a step can do nothing until it gets further outputs."""
+        self._context, self._catalog, self._is_starved = context, context.catalog, is_starved
+        self.group_of = self._catalog.group_of
         self._removed: dict[int, dict[int, int]] = {}  # by campaign, then by a page's first task
         self._stale: dict[int, set[int]] = {}  # likewise: pages to count again
         self._counted: dict[int, tuple[str, bool, int]] = {}  # by root: group, passing, bytes
@@ -44,7 +47,11 @@ class GroupRoom:
         self._seen, self._sealed_edition = self._catalog.changes.count, -1
         self._catalog.sealing.listen(GroupRoom, self._forget)
         self._by_group: Counter[str] = Counter()
-        self.passing: Counter[str] = Counter()  # by group, as of the last `kept_by_group`
+        self.passing: Counter[str] = Counter()  # by group, as of the last `_count`
+        # By group: the bytes of each campaign whose outputs pass through, until it and its steps
+        # have ended.
+        self._producing: defaultdict[str, dict[Campaign, int]] = defaultdict(dict)
+        self._waiting: Counter[str] = Counter()  # their sums
         self._largest: dict[str, list[Campaign]] = {}  # by group, until anything changes
 
     def applied(self, record: r.Record) -> None:
@@ -70,6 +77,7 @@ class GroupRoom:
         if counted := self._counted.pop(root.id, None):
             group, passes, size_bytes = counted
             (self.passing if passes else self._by_group)[group] -= size_bytes
+            self._waiting[group] -= self._producing[group].pop(root, 0)
 
     def _count_sealed(self) -> None:
         self._by_group.subtract(self._sealed)
@@ -92,24 +100,36 @@ class GroupRoom:
         return int(kept * campaign.mean_output_bytes)
 
     def kept_by_group(self) -> Counter[str]:
-        """Leave out the outputs that go once a step has read them. Those have their own pace, and
-        the step could never remove them if they kept it from running.
-        """
+        self._count()
+        return self._by_group + self.passing
+
+    def producing(self, group: str) -> list[Campaign]:
+        """Return its campaigns whose outputs pass through, until they and their steps end."""
+        self._count()
+        return list(self._producing[group])
+
+    def is_delivering(self, root: Campaign) -> bool:
+        """Say whether some of its outputs are on their way to a destination."""
+        return any(it.destination and self._context.is_delivering(it) for it in root.family)
+
+    def _count(self) -> None:
         catalog, changes = self._catalog, self._catalog.changes
         changed = [catalog.campaigns[n] for n in self._regrouped.union(changes.since(self._seen))]
         for root in {x.root for x in changed} | {x.step.parent for x in changed if x.step}:
             if root.sealed:
                 continue
             self._uncount(root)
-            group, passes = catalog.group_of(root), will_pass(root)
+            group, passes = catalog.group_of(root), passes_through(root)
             size_bytes = sum(map(self.kept_bytes, root.family))
             (self.passing if passes else self._by_group)[group] += size_bytes
             self._counted[root.id] = group, passes, size_bytes
+            if passes and not all(it.ended for it in (*root.family, *root.readers)):
+                self._producing[group][root] = size_bytes
+                self._waiting[group] += size_bytes
             self._largest.clear()
         if self._sealed_edition != catalog.sealing.sums_edition:
             self._count_sealed()
         self._regrouped, self._seen = set(), changes.count
-        return self._by_group
 
     def largest(self, group: str) -> list[Campaign]:
         """Return the group's few campaigns that keep the most, with their redos."""
@@ -126,13 +146,19 @@ class GroupRoom:
         """Return how much each group may keep in all, as things stand. With no groups, nothing."""
         left_of = self.left_bytes()
         names = {*self._by_group, *self.passing, *self._catalog.site.groups.by_name}
-        return {name: it.lasting + self._by_group[name] for name in names if (it := left_of(name))}
+        kept = self.kept_by_group()
+        return {
+            name: min(it.lasting + kept[name], self.quota(name))
+            for name in names
+            if (it := left_of(name))
+        }
 
     def left_bytes(self) -> Callable[[str], RoomLeft | None]:
-        """Return a function that gives a group's room, or None if nothing limits it."""
+        """Return a function that gives a group's room in the area, or None if nothing limits it."""
         if not self._catalog.site.groups.by_name:
             return lambda _: None
-        kept, nodes = self.kept_by_group(), [n for n in self._context.nodes if n.accepting]
+        self._count()
+        kept, nodes = self._by_group, [n for n in self._context.nodes if n.accepting]
         return partial(self._left_of, FREE_AGAIN_FRACTION * capacity_bytes(nodes) - kept.total())
 
     def _left_of(self, free_bytes: float, name: str) -> RoomLeft | None:
@@ -141,61 +167,58 @@ class GroupRoom:
         if not (group or name in self._by_group or name in self.passing):
             return None
         own, passing = self._by_group[name], self.passing[name]
-        most = math.inf if not group or group.output_bytes is None else group.output_bytes
         return RoomLeft(
-            lasting=min(_part_of(free_bytes + own - passing), most) - own,
-            freeing=min(_part_of(free_bytes + own), most) - own,
+            lasting=_part_of(free_bytes + own - passing) - own,
+            freeing=_part_of(free_bytes + own) - own,
             passing=_part_of(free_bytes) - passing,
         )
 
+    def quota(self, name: str) -> float:
+        """Return a group's `--outputs`."""
+        group = self._catalog.site.groups.by_name.get(name)
+        return math.inf if not group or group.output_bytes is None else group.output_bytes
+
     def quota_left(self, campaign: Campaign) -> float:
-        """Return how many more bytes of its outputs its group's own limit allows. Those that wait
-        for a step are free of it, but only once that step is under way. A group that is at its
-        limit begins no further production, since the step could be cancelled.
+        """Return its group's room under `--outputs`. A result may commit while that is above 0.
+
+        While outputs wait for steps, only a step that frees room may take the last of it. A step
+        whose own outputs wait may do so only if those are of no use without more.
         """
-        groups = self._catalog.site.groups.by_name
-        group = groups.get(self._catalog.group_of(campaign)) if groups else None
-        if not group or group.output_bytes is None:
+        root, groups = campaign.root, self._catalog.site.groups.by_name
+        if not groups or (quota := self.quota(name := self._catalog.group_of(root))) == math.inf:
             return math.inf
-        root, left_bytes = campaign.root, group.output_bytes - self.kept_by_group()[group.name]
-        if not will_pass(root):
-            return left_bytes
-        has_begun = root.step or any(root.facts.counts[COMMITTED:])
-        if (left_bytes > 0 or has_begun) and _has_a_working_step(root):
-            return 0 if self.leftovers_fill(root, left_bytes) else math.inf
-        return left_bytes - sum(map(self.kept_bytes, root.family))
+        self._count()
+        left_bytes = quota - self._by_group[name] - self.passing[name]
+        if root in self._producing[name]:
+            takes_last = self._frees_room(root, name) and self._is_wanted(root, name)
+        else:
+            takes_last = self._frees_room(root, name) or not self._waiting[name]
+        return left_bytes if takes_last else left_bytes - campaign.mean_output_bytes
 
-    def leftovers_fill(self, root: Campaign, room_bytes: float) -> bool:
-        """Say whether its outputs that stay for an unread file take this much. Those that have yet
-        to be read are taken to stay as often as the others did, unless a step could not read them
-        without more.
+    def room_to_start(self, campaign: Campaign) -> float:
+        """Return how many bytes its running attempts may be expected to add, under `--outputs`.
+
+        As much room again as waits for steps is kept for them, so that they run side by side.
         """
-        if not (stayed := self._leftovers(root)):
-            return False
-        made = {member: sum(member.facts.counts[COMMITTED:]) for member in root.family}
-        made_bytes = sum([count * member.mean_output_bytes for member, count in made.items()])
-        kept_bytes = sum(map(self.kept_bytes, root.family))
-        stayed_bytes = stayed * made_bytes / sum(made.values())
-        readings = (it.spec.outputs_of for it in root.readers if not it.ended)
-        if any(its and (_gathers(its) or its.with_raw) for its in readings):
-            return stayed_bytes >= room_bytes
-        odds = stayed_bytes / (stayed_bytes + made_bytes - kept_bytes)
-        return stayed_bytes + odds * (kept_bytes - stayed_bytes) >= room_bytes
+        if (left_bytes := self.quota_left(campaign)) == math.inf:
+            return left_bytes
+        root, name = campaign.root, self._catalog.group_of(campaign.root)
+        if root not in (producing := self._producing[name]):
+            return left_bytes if self._frees_room(root, name) else left_bytes - self._waiting[name]
+        reserve_bytes = 0 if self._is_wanted(root, name) else producing[root]
+        return (left_bytes - reserve_bytes) / (1 + len(producing))
 
+    def _frees_room(self, root: Campaign, name: str) -> bool:
+        """Say whether some of the group's outputs go only after this campaign has committed."""
+        step = (root.supplies or root).step
+        return bool(step and step.parent in self._producing[name])
 
-def _has_a_working_step(root: Campaign) -> bool:
-    """Say whether a step that lets its outputs go has committed, or may need more to begin."""
-    for reader, _ in consumers(root, root.facts.onlookers):
-        is_going = not reader.ended and reader.facts.phase != r.Phase.SUSPENDED
-        if (its := reader.spec.outputs_of) and is_going:
-            needs_more = its.with_raw or (_gathers(its) and not reader.unfinished)
-            if needs_more or any(reader.facts.counts[COMMITTED:]):
-                return True
-    return False
-
-
-def _gathers(reading: Reading) -> bool:
-    return bool(reading.files_per_task or reading.bytes_per_task or reading.group_by)
+    def _is_wanted(self, root: Campaign, name: str) -> bool:
+        """Say whether none of its outputs waits, or its steps can do nothing without more."""
+        if not self._producing[name][root]:
+            return True
+        is_read = bool(consumers(root, root.facts.onlookers))
+        return is_read and all(it.ended or self._is_starved(it) for it, _ in live_readers(root))
 
 
 def _part_of(room_bytes: float) -> float:

@@ -128,17 +128,23 @@ class Judge:
         return dismissed
 
     def _void_past_quotas(self, quota_left: Callable[[Campaign], float]) -> None:
-        """Dispatch goes by the sizes that it expects. Results past a group's limit run again."""
-        context, left_bytes = self._context, dict[str, float]()
+        """Dispatch goes by the sizes that it expects. Results past a group's limit run again.
+
+        Until a campaign has a commit, its quota leaves no room for a step, for lack of a size.
+        """
+        context, taken_bytes = self._context, defaultdict[str, int](int)  # by group
         floors: defaultdict[int, dict[int, int]] = defaultdict(dict)  # by campaign and task
         for result in (result for _, _, results in self._offers for result in results):
             campaign = context.catalog.campaigns[result.campaign]
             its_bytes = quota_left(campaign)
             if its_bytes < math.inf and campaign.can_win(result.task, result.attempt):
                 group, its = context.catalog.group_of(campaign), floors[campaign.id]
-                if left_bytes.setdefault(group, its_bytes) <= 0:
+                if taken_bytes[group] and not campaign.facts.output_bytes:
+                    its_bytes -= result.size
+                if its_bytes <= taken_bytes[group]:
                     its[result.task] = max(its.get(result.task, 0), result.attempt + 1)
-                left_bytes[group] -= result.size + ROW_BYTES
+                else:
+                    taken_bytes[group] += result.size + ROW_BYTES
         for number, its in floors.items():
             if its:
                 tasks = r.pack(list(its))

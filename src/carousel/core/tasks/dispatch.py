@@ -12,7 +12,7 @@ import numpy as np
 
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import will_pass
+from carousel.core.catalog.claims import passes_through
 from carousel.core.catalog.groups import RoomLeft
 from carousel.core.context import Context
 from carousel.core.interface import Peer
@@ -56,9 +56,9 @@ class Dispatcher:
         buffer: Buffer,
         queues: TaskQueues,
         workforce: Workforce,
-        quota_left: Callable[[Campaign], float],
+        room_to_start: Callable[[Campaign], float],
     ) -> None:
-        self._context, self._buffer, self._quota_left = context, buffer, quota_left
+        self._context, self._buffer, self._room_to_start = context, buffer, room_to_start
         self._queues, self._workforce = queues, workforce
         self._nearness = Nearness(buffer)
         self._allowance = 0
@@ -77,11 +77,11 @@ class Dispatcher:
         if (name := str(group[0])) not in self._rooms:
             self._rooms[name] = self._room_of(name)
         root, left = queue.campaign.root, self._rooms[name]
-        if not left or will_pass(root):
+        if not left or passes_through(root):
             queue.output_bytes = 0
             # One that has begun has its own pace, and its step may wait for further outputs.
             may_run = not left or left.passing > 0 or queue.frees_room or root.facts.output_bytes
-            if may_run and left and (quota := self._quota_left(queue.campaign)) < math.inf:
+            if may_run and left and (quota := self._room_to_start(queue.campaign)) < math.inf:
                 return max(math.ceil(quota / queue.campaign.mean_output_bytes) - queue.load, 0)
             return MAX_ASSIGNED_PER_STEP if may_run else 0
         expected_bytes = sum(
@@ -89,6 +89,7 @@ class Dispatcher:
         )
         queue.output_bytes = math.ceil(queue.campaign.mean_output_bytes)
         left_bytes = left.freeing if queue.frees_room or root.supplies else left.lasting
+        left_bytes = min(left_bytes, self._room_to_start(queue.campaign))
         return max(math.ceil((left_bytes - expected_bytes) / queue.output_bytes), 0)
 
     def advance(self, room_of: Callable[[str], RoomLeft | None]) -> None:

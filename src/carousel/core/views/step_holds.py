@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from carousel.core.steps.reader import Reader
 from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.views import group_limit
 from carousel.core.views.observed import Observed
 from carousel.protocol.status import Why
 from carousel.units import count
@@ -22,7 +23,9 @@ class Hold(NamedTuple):
 
 
 def hold_of(of: Observed, queue: TaskQueue) -> Hold | None:
-    """Return the first of a step's holds, if it has any."""
+    """Return the first of a step's holds, if it has any. A group's limit holds its parent too."""
+    if why := group_limit.why_held(of, queue):
+        return Hold(why, stops=True)
     reader = of.production.readers.get(queue.id)
     if not reader or queue.campaign.ended:
         return None

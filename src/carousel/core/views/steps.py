@@ -16,7 +16,7 @@ from carousel.core.catalog.claims import (
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.steps.shared_files import SharedFiles
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.core.views import step_holds
+from carousel.core.views import group_limit, step_holds
 from carousel.core.views.behind import Behind, Reason, names
 from carousel.core.views.observed import Observed
 from carousel.core.views.stalls import has_work
@@ -168,6 +168,8 @@ def behind_readers(of: Observed, queue: TaskQueue, cramped: Why) -> Reason:
 
 def waiting_for_readers(of: Observed, queue: TaskQueue) -> Reason | None:
     """For a campaign that has tasks ready, and may not start them."""
+    if found := group_limit.waiting_for_steps(of, queue):
+        return found
     if queue.allowance is None or queue.allowance > 0 or not queue.ready_tasks():
         return None
     if supplier := of.production.awaited_suppliers.get(queue.campaign.root):

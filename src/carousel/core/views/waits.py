@@ -4,13 +4,13 @@ from itertools import islice
 
 import numpy as np
 
-from carousel.core.catalog.claims import will_pass
+from carousel.core.catalog.claims import passes_through
 from carousel.core.context import Context
 from carousel.core.forecast.requests import tape_s
 from carousel.core.outputs.deletion import ways_to_room
 from carousel.core.recall.entrance import unstarted_parent
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.core.views import room
+from carousel.core.views import group_limit, room
 from carousel.core.views.behind import Behind, Reason, listed, names
 from carousel.core.views.observed import Observed
 from carousel.core.views.rivals import MAX_RIVALS
@@ -58,30 +58,18 @@ def for_its_group(context: Context, of: Observed, queue: TaskQueue) -> Why:
     who = f"the group {name} keeps" if name else "the campaigns with no group keep"
     commands = ways_to_room(of.group_room.largest(name))
     root = queue.campaign.root
-    passes, has_quota = will_pass(root), of.group_room.quota_left(root) > 0
-    if passes and not has_quota and of.group_room.leftovers_fill(root, most_bytes - kept_bytes):
-        message = (
-            f"its intermediate outputs fill the limit of the group {name}, since they stay for "
-            f"files that no step reads, such as {of.production.leftovers(root)[1]!r}"
-        )
-        commands = [f"carousel amend {root.name} --discard-unread", *commands]
-        commands.append(f"carousel group set {name} --outputs SIZE")
-        return Why(limit="outputs", message=message, commands=commands, blocked=not queue.runs)
-    if passes and not has_quota and kept_bytes < most_bytes:  # or else no step can run either
-        steps = [it.name for it in root.readers if not it.ended]
-        message = (
-            f"its outputs count towards the limit of the group {name} until a step has read one "
-            f"of them: it waits for {', '.join(steps[:MAX_RIVALS])}"
-        )
-        return Why(limit="outputs", message=message, commands=commands)
-    if passes and has_quota:
+    if hold := group_limit.why_held(of, queue):
+        return hold
+    if passes_through(root) and of.group_room.room_to_start(queue.campaign) > 0:
         message = (
             f"{who} {size(of.group_room.passing[name])} of outputs that wait for steps, so it "
-            "starts only once some have been read or deleted"
+            "starts only once some have been read or deleted, and room is left for other groups"
         )
         return Why(limit="outputs", message=message, commands=commands, blocked=not queue.runs)
     message = f"{who} {size(kept_bytes)} of outputs, and may keep {size(most_bytes)}"
-    if (group := catalog.site.groups.by_name.get(name)) and group.output_bytes == most_bytes:
+    if of.group_room.quota(name) == most_bytes:
+        if kept_bytes < most_bytes and of.group_room.producing(name):
+            message += ", of which the rest is left for its steps"
         commands.append(f"carousel group set {name} --outputs SIZE")
     else:
         message += ", so that room is left for other groups"
