@@ -9,7 +9,7 @@ from carousel.core.outputs import group_room
 from carousel.core.outputs.deletion import ways_to_room
 from carousel.protocol.commands import Destination, IssueToken, RevokeToken, SetGroup
 from carousel.protocol.storage import ROW_BYTES
-from carousel.protocol.worker import Result
+from carousel.protocol.worker import OutputFile, Result
 from carousel.sim import workers
 from carousel.units import parse_size
 from tests.support.expected_failures import known
@@ -365,16 +365,13 @@ def test_another_campaign_of_the_group_leaves_room_for_a_slow_step():
     settle_within(site, 45)
 
 
-def test_first_results_of_unknown_size_leave_room_for_the_step(monkeypatch):
-    def large(*fields, **named):
-        result = Result(*fields, **named)
-        return result if result.campaign else replace(result, size=10_000)
-
-    monkeypatch.setattr(workers, "Result", large)
-    site = limited(25_000 // OUTPUT_BYTES, files=8)
+def test_first_results_of_unknown_size_leave_room_for_the_step():
+    site = limited(15_000 // OUTPUT_BYTES, files=8, pools={"grid": (1, 4)})
     site.set_pool("grid", up=False)
     site.head("reco", group="students", intermediate=True)
+    site.nodes.farm.scripts["reco"].files = lambda _: [OutputFile("out", 10_000, bytes(32))]
     site.step("skim", "reco", group="students")
     site.wait(1_000)
     site.set_pool("grid", up=True)
     site.settle()
+    assert site.status("reco").output_bytes == 80_000 and site.status("skim").committed == 8
