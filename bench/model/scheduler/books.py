@@ -36,8 +36,6 @@ class Books(State):
             others.append(c)
 
     def count_unopened(self, task: Task, sign: int) -> None:
-        for file in task.leads:
-            self.leading[file] += sign
         c, edge = task.campaign, sign < 0
         for file in task.inputs if task.linked else ():
             if self.state[file] != TAPE:

@@ -3,49 +3,72 @@
 import math
 from collections import deque
 from dataclasses import dataclass, field
+from enum import IntEnum
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from scheduler.state import Campaign, Task
 
 
+class Standing(IntEnum):
+    """Which groups get drives first."""
+
+    LIGHT = 0
+    IN_ARREARS = 1  # heavy, and kept from its share for too long
+    BEYOND = 2  # light, and beyond its share while another group is in arrears
+    HEAVY = 3
+
+
+class Claim(IntEnum):
+    """Which campaigns of one standing get drives first."""
+
+    CUTS = 0  # it may cut a sweep short
+    WAITS = 1
+    SATED = 2  # its slots could not use another drive
+
+
 @dataclass(eq=False, slots=True, kw_only=True)
 class GroupTurns:
-    queue: list[tuple[float, int, "Campaign"]] = field(default_factory=list)  # a heap, by due time
+    queue: list[tuple[Claim, float, int, "Campaign"]] = field(default_factory=list)  # a heap
     drives: int = 0
-    quick_drives: int = 0  # of those, the ones that work for quick campaigns
+    quick_drives: int = 0  # of those, the drives of its quick campaigns
     use: float = 0  # its part of the drives over the last day
+    arrears_s: float = 0
     need_s: float = 0  # the sum over its campaigns
+    standing: tuple[Standing, float] = Standing.LIGHT, 0  # and a heavy group's use over its share
 
 
 @dataclass(eq=False, slots=True, kw_only=True)
 class CampaignTurns:
     stops: dict[int, deque["Task"]] = field(default_factory=dict)  # cartridge -> tasks led there
     route: deque[int] = field(default_factory=deque)  # those cartridges, in order
-    riders: dict["Campaign", None] = field(default_factory=dict)  # large, linked, and carried
+    riders: dict["Campaign", None] = field(default_factory=dict)  # its sweeps open their tasks
     drives: int = 0
-    parked: int = 0  # of those, the ones that wait for room
+    parked: int = 0  # of those, the drives that wait for room
+    density: float = 1  # the part of the recent reads in its turns that were its own
     need_s: float = 0  # the time that it needs of all drives
-    declared_s: float = 0  # the same, when it arrived
+    declared_s: float = 0  # its need when it arrived
     patience: float = 0
-    haste: float = 0  # its patience if all that it declared were still to be read
+    haste: float = 0  # its patience by its declared need, its priority and its deadline alone
     due: float = math.inf
+    critical: bool = False  # its slots may set the site's end
     pressed: bool = False  # its deadline is near
-    nap_s: float = 0
+    starving: bool = False  # it is critical or pressed, and has fewer drives than it can use
     ticket: int = 0  # its valid entry in the queue for drives, or 0
-    asleep: bool = False
+    nap_s: float = 0
+    wake_at: float = math.inf
 
 
 @dataclass(eq=False, slots=True)
 class Turn:
-    """One campaign's use of a cartridge. A sweep opens tasks; an errand only reads debts."""
+    """One campaign's use of a cartridge. A sweep opens tasks, and an errand only reads debts."""
 
     cartridge: int
     owner: "Campaign"
     sweep: bool
     cursor: int = 0  # a sweep's index into the cartridge's files
     wraps: bool = False  # the sweep goes on from the start when it reaches the end
-    quick: bool = False  # whether it counts among its group's quick drives
+    quick: bool = False  # it counts among its group's quick drives
     blocked: bool = False  # the sweep has stopped for lack of room
     carries: dict["Campaign", bool] = field(default_factory=dict)  # whose tasks it opens
     welcome: dict["Campaign", bool] = field(default_factory=dict)  # whose backlogs it may add to
@@ -53,7 +76,7 @@ class Turn:
 
 @dataclass(eq=False, slots=True)
 class Visit:
-    """A cartridge from the choice of it until its drive is free."""
+    """A cartridge, from when it is chosen until its drive is free. It has one turn at a time."""
 
     turn: Turn
     drive: int = -1

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import numpy as np
 
-from scheduler.state import MINOR, SMALL, Campaign, State, Task
+from scheduler.state import MINOR, SMALL, TAPE, Campaign, State, Task
 
 SPARSE = 3  # a cartridge that feeds this many times more bytes of tasks does not lead
-AWAIT, TIES = 1, 4
+AWAIT, TIES, ROTATE = 1, 4, 1
 
 
 def measure(line: list[Task], size: list[int]) -> list[int]:
@@ -121,7 +121,24 @@ class Ordering(State):
             found.append((line, measure(line, self.size)))
             if found[-1][1][0] <= SMALL * self.cap:
                 break
-        return min(found, key=lambda pair: pair[1][0])
+        line, widths = min(found, key=lambda pair: pair[1][0])
+        if ROTATE and (start := self.densest(line)):
+            turned = line[start:] + line[:start]
+            if (its := measure(turned, self.size))[0] <= max(SMALL * self.cap, 1.5 * widths[0]):
+                return turned, its
+        return line, widths
+
+    def densest(self, line: list[Task]) -> int:
+        """Returns the turn from which a buffer's worth of the line has most on disk."""
+        held, seen = [0], set[int]()
+        for task in line:
+            new = {file for file in task.inputs if self.state[file] != TAPE} - seen
+            held.append(held[-1] + sum(self.size[file] for file in new))
+            seen |= new
+        offsets = np.cumsum([task.weight for task in line])
+        ends = np.searchsorted(offsets, offsets + 2 * self.cap)
+        gains = (np.array(held)[ends] - held[:-1]) * (np.diff(held) > 0)
+        return int(gains.argmax()) if line and gains.max() > MINOR * self.cap else 0
 
     def rank_cartridges(self, line: list[Task]) -> None:
         turns: dict[int, list[int]] = defaultdict(list)
@@ -133,7 +150,7 @@ class Ordering(State):
         self.rank_s = sum(self.size) / self.cartridges / self.rate / self.drives
 
     def add_stops(self, c: Campaign) -> None:
-        on, small = self.cartridge, self.is_small(c)
+        on, small = self.cartridge, self.is_request(c)
         leads = [(file, task) for task in c.tasks for file in task.leads]
         for file, task in sorted(leads, key=lambda lead: self.index[lead[0]]):
             c.stops.setdefault(on[file], deque()).append(task)

@@ -12,10 +12,9 @@ from scheduler.room import Room
 from scheduler.slots import Slots
 from scheduler.state import TICK_S
 from scheduler.turns import Turns
-from scheduler.visits import Visits
 
 
-class Scheduler(Books, Line, Room, Slots, Ordering, Turns, Visits, Drives):
+class Scheduler(Books, Line, Room, Slots, Ordering, Turns, Drives):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
         self.unfinished, self.ticking = 0, False

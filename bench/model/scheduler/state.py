@@ -127,7 +127,7 @@ class State(World):
         self.state = bytearray(files)
         self.readers: dict[int, list[Task]] = defaultdict(list)
         self.owners: dict[int, list[Campaign]] = defaultdict(list)
-        self.pending, self.leading = [0] * files, [0] * files  # unopened tasks: linked, and led
+        self.pending = [0] * files  # unopened, linked readers
         self.unread = self.booked = self.pinned = self.unready = self.backlog = 0
         self.tickets = count(1)
 

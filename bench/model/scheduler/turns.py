@@ -1,33 +1,30 @@
-"""For whom a drive works."""
+"""For which campaign a drive works."""
 
 import heapq
 import math
 from collections import Counter
 from pathlib import Path
 
-from scheduler.drive_state import Turn
+from scheduler.drive_state import Claim, Standing, Turn
 from scheduler.state import (
-    DAY,
     HOUR,
     IDLE,
     RETRY_S,
-    SMALL,
     STRAGGLER,
     TICK_S,
+    TRIES,
     Campaign,
     Group,
     State,
 )
 
 URGENT = 16  # a step of priority, and how much less patient a campaign must be to outrank another
-CRITICAL = 0.8  # of the drives' remaining time: a campaign whose slots need more is fed
-GRACE = 1 / 24  # of the drives over a day: what a light group may use beyond its share
-HEAVY_S = 3 * HOUR  # of all drives: a group that needs more is heavy
-QUICK_S = HOUR  # a campaign with less patience is quick
-PRESSED_S = 2 * HOUR  # the patience of a campaign that has no slack
-WITHIN, LIGHT, HEAVY = range(3)  # a group is within its share, or beyond it and light or heavy
-FEED, FEED_S = 1.2, 6 * HOUR
-SRPT, CHEAP, PROBE = 1, SMALL, 1
+CRITICAL = 0.6  # of the drives' remaining time: a campaign whose slots need more is critical
+QUICK_S = HOUR  # a campaign in more haste is quick
+SOON_S = 2 * HOUR  # the patience of a critical campaign, and the time over which backlog feeds it
+STARVING, SATED = 0.9, 1.3  # of what a campaign's slots can take: the supply at which it is so
+OFTEN = 1 / 2  # of the sweeps: when more are cut short, one more mount costs little
+PROBE = 1
 
 
 class Turns(State):
@@ -35,8 +32,8 @@ class Turns(State):
         super().__init__(folder)
         self.levels: Counter[int] = Counter()  # the priorities in use
         self.wanting: dict[Group, None] = {}
-        self.cuts = 0.0  # the part of the recent sweeps that were cut short
-        self.recheck = False  # whether a quick campaign may have a new reason to cut a sweep short
+        self.cut_part = 0.0  # of the recent sweeps
+        self.recheck = False  # whether there may be a new reason to cut a sweep short
 
     def weight(self, c: Campaign) -> int:
         return int(URGENT ** (c.pressed + sum(level < c.terms.priority for level in self.levels)))
@@ -44,76 +41,71 @@ class Turns(State):
     def is_quick(self, c: Campaign) -> bool:
         return c.haste < QUICK_S
 
-    def enqueue(self, c: Campaign) -> None:
-        """Queue the campaign for its next drive."""
+    def enqueue(self, c: Campaign, latest: float = math.inf) -> None:
+        """Queues the campaign for its next drive."""
         self.count_need(c)
         if not c.left:
             return
-        all_s, pace = self.unread / self.rate / self.drives, self.pace(c)
+        pace = self.pace(c)
+        self.set_patience(c, pace)
+        claim, quick = self.claim(c, pace), self.is_quick(c)
+        if c.critical or (c.backlog and claim > (Claim.CUTS if quick else Claim.WAITS)):
+            self.nap(c, TICK_S)  # its claim changes as its backlog runs down
+        if PROBE and not (c.seen_s or c.opened or c.drives):  # it may prove to be critical
+            latest = min(latest, self.now + SOON_S)
+        due = min(c.due, self.now + URGENT * c.patience) if quick else self.now + c.patience
+        c.due, c.ticket = min(due, latest), next(self.tickets)
+        heapq.heappush(c.group.queue, (claim, c.due, c.ticket, c))
+        self.wanting[c.group] = None
+        self.recheck |= claim == Claim.CUTS
+
+    def set_patience(self, c: Campaign, pace: float) -> None:
+        """A campaign waits for as long as it needs of all drives, but not past its slack."""
         own_s, slack_s = c.need_s, math.inf
         if pace < self.rate * self.drives:
             own_s = max(own_s, c.unread / pace + STRAGGLER * c.seen_s / c.seen)
-            slack_s = max(CRITICAL * all_s - own_s, PRESSED_S)
+            slack_s = CRITICAL * self.unread / self.rate / self.drives - own_s
         left_s = self.options[c.terms.name].get("deadline_s", math.inf) - self.now
-        c.pressed = own_s < left_s < 2 * own_s + PRESSED_S
-        if own_s < left_s:
-            slack_s = min(slack_s, max(left_s - 2 * own_s, QUICK_S + left_s / 1000))
+        spare_s = left_s - 2 * own_s if own_s < left_s else math.inf
+        c.critical, c.pressed = slack_s < SOON_S, spare_s < SOON_S
+        spare_s = max(spare_s, QUICK_S + abs(left_s) / 1000)  # so the earliest deadline goes first
         weight = self.weight(c)
-        c.patience, c.haste = min(c.need_s / weight, slack_s), min(c.declared_s / weight, slack_s)
-        due = self.now + c.patience
-        if self.is_quick(c):
-            due = min(c.due, self.now + c.patience * SRPT)
-        if PROBE and not c.seen_s and not c.opened and not c.drives:
-            due = min(due, self.now + PRESSED_S)
-        c.due, c.ticket = due, next(self.tickets)
-        supply = c.drives * self.rate + c.backlog / FEED_S
-        sated = supply > FEED * pace / self.availability(c)
-        late = sated or not self.is_quick(c)
-        entry = late, self.now + c.need_s + all_s if sated else due, c.ticket, c
-        heapq.heappush(c.group.queue, entry)
-        self.wanting[c.group] = None
-        self.recheck |= not late
+        c.haste = min(c.declared_s / weight, spare_s)
+        c.patience = min(c.need_s / weight, spare_s, max(slack_s, SOON_S))
 
-    def count_need(self, c: Campaign) -> None:
-        mounts = len(c.stops) + len(c.owed) / 2
-        need_s = (c.unread / self.rate + self.toll_s * mounts) / self.drives if c.left else 0
-        c.group.need_s += need_s - c.need_s
-        c.need_s, c.declared_s = need_s, c.declared_s or need_s
+    def claim(self, c: Campaign, pace: float) -> Claim:
+        supply, stalled = c.drives * self.rate * c.density + c.backlog / SOON_S, self.is_stalled(c)
+        short = supply < STARVING * pace and not stalled
+        c.starving = (c.critical or c.pressed) and short and not self.is_quick(c)
+        if supply > SATED * pace / self.availability(c) or (c.backlog and stalled):
+            return Claim.SATED
+        has_slots = len(c.ready) <= c.running + TRIES
+        return Claim.CUTS if c.starving or (self.is_quick(c) and has_slots) else Claim.WAITS
 
     def availability(self, c: Campaign) -> float:
         return max(*(self.uptime[pool] for pool in c.terms.pools), 1 / 2)
 
     def pace(self, c: Campaign) -> float:
-        """The bytes a second that the campaign's slots can take, as far as is known."""
+        """Returns the bytes a second that the campaign's slots can take, as far as is known."""
         if not c.seen_s:
             return math.inf
         slots = sum(self.slots[pool] for pool in c.terms.pools)
         at_once = min(slots * c.seen_bytes, IDLE * self.cap * c.seen)
         return self.availability(c) * at_once / c.seen_s
 
-    def update_shares(self) -> None:
-        for group in self.groups.values():
-            group.use += (group.drives / self.drives - group.use) * TICK_S / DAY
-
-    def standing(self, group: Group) -> tuple[int, float]:
-        share = group.share or self.rest / (len(self.groups) - self.listed or 1)
-        if group.need_s < HEAVY_S:
-            return LIGHT if group.use > share + GRACE else WITHIN, 0
-        use = group.use + group.drives / self.drives * TICK_S / DAY
-        return (HEAVY, use / share) if use > share else (WITHIN, 0)
-
     def claimant(self) -> Campaign | None:
-        """By the group's standing. Then quick campaigns, by fewest drives. Then the earliest."""
+        """Returns the first by standing, claim, fewest quick drives and due time."""
         best, chosen = None, None
         for group in list(self.wanting):
             queue = group.queue
             while queue and queue[0][2] != queue[0][3].ticket:
-                heapq.heappop(queue)
+                if not (c := heapq.heappop(queue)[3]).left:
+                    self.count_need(c)
             if not queue:
                 del self.wanting[group]
                 continue
-            late, due, _, c = queue[0]
-            key = self.standing(group), late, 0 if late else group.quick_drives, due
+            claim, due, _, c = queue[0]
+            key = group.standing, claim, group.quick_drives if claim == Claim.CUTS else 0, due
             if best is None or key < best:
                 best, chosen = key, c
         return chosen
@@ -122,40 +114,42 @@ class Turns(State):
         return URGENT * c.haste + self.toll_s < other.patience
 
     def may_cut(self, c: Campaign, other: Campaign) -> bool:
-        """Whether it may take the other's drive."""
-        if c.group is other.group:
-            return self.outranks(c, other)
-        mine, its = self.standing(c.group)[0], self.standing(other.group)[0]
-        if c.group.need_s >= HEAVY_S:
-            return mine <= its and mine == WITHIN and self.outranks(c, other)
-        return (mine <= its and self.outranks(c, other)) or (
-            its == HEAVY and not self.outranks(other, c)
-        )
+        """Returns whether the campaign may take the other's drive."""
+        mine, its = c.group.standing[0], other.group.standing[0]
+        if mine != its:
+            return mine < its and not self.outranks(other, c)
+        heavy = c.group is not other.group and mine != Standing.LIGHT
+        if heavy and self.weight(c) <= self.weight(other):
+            return False
+        return self.outranks(c, other) or (c.starving and other.patience > SOON_S)
 
     def passes_over(self, c: Campaign, other: Campaign) -> bool:
-        """Whether its sweeps leave the other's files out, which is cheap if many are cut short."""
-        if c.group is not other.group and (self.is_small(c) or self.is_small(other)):
-            return True  # a visit is charged to its owner's group
-        cheap = self.cuts > CHEAP and c not in self.linked and other not in self.linked
+        """Returns whether the campaign's sweeps leave the other's files out."""
+        if c.group is not other.group and (self.is_request(c) or self.is_request(other)):
+            return True  # a turn is charged to its owner's group
+        cheap = self.cut_part > OFTEN and c not in self.linked and other not in self.linked
         return self.outranks(c, other) or (cheap and 2 * c.patience + HOUR < other.patience)
 
     def next_turn(self, c: Campaign) -> Turn | None:
-        """The campaign's next turn, if it needs a drive for it. Without any turn, it naps."""
+        """Returns the campaign's next turn, if that needs a drive. Without any turn, it naps."""
         if not (turn := self.plan(c)):
-            c.ticket = 0
+            c.ticket, c.nap_s = 0, min(c.nap_s + RETRY_S / 2, TICK_S)
             self.count_need(c)
-            if (c.stops or c.owed) and not c.asleep:
-                c.asleep, c.nap_s = True, min(c.nap_s + RETRY_S / 2, TICK_S)
-                self.at(self.now + c.nap_s, self.wake, c)
+            self.nap(c, c.nap_s)
         elif visit := self.visits.get(turn.cartridge):
             self.hand_over(visit, turn)
             return None
         return turn
 
+    def nap(self, c: Campaign, seconds: float) -> None:
+        if (c.stops or c.owed) and self.now + seconds < c.wake_at:
+            c.wake_at = self.now + seconds
+            self.at(c.wake_at, self.wake, c)
+
     def wake(self, c: Campaign) -> None:
-        c.asleep = False
-        if not c.ticket:
-            self.enqueue(c)
+        if c.wake_at == self.now:
+            c.wake_at = math.inf
+            self.enqueue(c, c.due)
 
     def count_turn(self, turn: Turn, sign: int) -> None:
         c = turn.owner

@@ -1,0 +1,96 @@
+"""Which sweep is cut short, and when."""
+
+import math
+from bisect import insort
+from pathlib import Path
+
+from scheduler.drive_state import Claim, Visit
+from scheduler.state import OWED, TICK_S, Campaign, State
+
+WAIT = 0.5  # of the drive time that a cut wastes: how long a visit waits to avoid the cut
+LEVEL = 6  # mounts: at the end, the least difference between two cartridges that is worth a cut
+CHOOSE = 1
+
+
+class Cuts(State):
+    def __init__(self, folder: Path) -> None:
+        super().__init__(folder)
+        self.ending = 0  # the visits that are leaving or cut
+        self.cartridge_bytes, self.level_at = max(self.position), 0.0
+
+    def preempt(self) -> None:
+        """Finds a drive for each claimant that may cut: one that is free soon, or by a cut."""
+        while (c := self.claimant()) and c.group.queue[0][0] == Claim.CUTS:
+            if not (victim := self.victim(c)):
+                break
+            if turn := self.next_turn(c):
+                self.next_up.append(visit := self.choose(turn))
+                visit.latest = self.cut_at(victim) + WAIT * self.waste_s(victim)
+                self.make_way(victim)
+        self.make_way(None)
+
+    def make_way(self, known: Visit | None) -> None:
+        """Cuts a sweep short for each chosen visit that would get its drive too late."""
+        if len(self.next_up) <= self.ending:
+            return
+        ends = sorted(v.free_at for v in self.mounted.values() if self.drive_is_up(v.drive))
+        for number, visit in enumerate(self.next_up):
+            late = self.ending <= number < len(ends) and ends[number] > visit.latest
+            if late and (victim := known or self.victim(visit.turn.owner)):
+                ends.remove(victim.free_at)
+                self.cut(victim)
+                insort(ends, victim.free_at)
+                known = None
+
+    def victim(self, c: Campaign) -> Visit | None:
+        """Returns the visit that it costs least to cut short for the campaign."""
+        allowed: dict[Campaign, bool] = {}
+        best, chosen = math.inf, None
+        for visit in self.mounted.values():
+            if visit.cut or visit.leaving or visit.free_at < self.now + self.toll_s:
+                continue
+            if (turn := visit.turn).owner not in allowed:
+                allowed[turn.owner] = self.may_cut(c, turn.owner)
+            if (allowed[turn.owner] or visit.parked) and self.drive_is_up(visit.drive):
+                cost = self.cut_at(visit) + WAIT * self.waste_s(visit)
+                if not CHOOSE:
+                    cost = visit.busy_until
+                cost += self.toll_s * (turn.quick + (not turn.sweep) + (not visit.has_read))
+                if cost < best:
+                    best, chosen = cost, visit
+        return chosen
+
+    def cut_at(self, visit: Visit) -> float:
+        return max(visit.busy_until, self.now) + self.tape.visit_s(visit.head)
+
+    def waste_s(self, visit: Visit) -> float:
+        return 0 if visit.parked else self.tape.resume_s(visit.head)
+
+    def cut(self, visit: Visit) -> None:
+        visit.cut, visit.free_at = True, self.cut_at(visit)
+        self.ending += 1
+        self.unpark(visit)
+
+    def level(self) -> None:
+        """At the end, a cartridge that would outlast the rest gets the shortest sweep's drive."""
+        busy = not self.idle and not self.next_up and self.now >= self.level_at
+        if not busy or self.unread > self.drives * self.cartridge_bytes or not LEVEL:
+            return
+        self.level_at = self.now + TICK_S
+        wanted = (v for v in range(self.cartridges) if self.callers.get(v) or self.debts.get(v))
+        left = {cartridge: self.bytes_left(cartridge) for cartridge in wanted}
+        mean, toll = sum(left.values()) / self.drives, self.toll_s * self.rate
+        for cartridge in sorted(left.keys() - self.visits.keys(), key=lambda v: -left[v]):
+            others = (v for v in self.mounted.values() if not (v.cut or v.leaving or v.turn.quick))
+            victim = min(others, key=lambda v: left.get(v.turn.cartridge, 0), default=None)
+            if not victim or left[cartridge] + 2 * toll < mean:
+                return
+            if left[cartridge] < left.get(victim.turn.cartridge, 0) + LEVEL * toll:
+                return
+            if turn := self.any_turn(cartridge):
+                self.next_up.append(self.choose(turn))
+                self.cut(victim)
+
+    def bytes_left(self, cartridge: int) -> int:
+        claimed = (file for file in self.shelf[cartridge] if self.owners.get(file))
+        return sum(self.size[file] for file in claimed if self.state[file] <= OWED)
