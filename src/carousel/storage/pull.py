@@ -14,7 +14,6 @@ import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from concurrent import futures
-from fnmatch import fnmatchcase
 from functools import partial
 from http.client import HTTPException, HTTPMessage, HTTPResponse
 from pathlib import Path, PurePath
@@ -29,6 +28,7 @@ from carousel.errors import BadInput, CarouselError, Corrupt, NotFound, Unavaila
 from carousel.net import descriptors, steps
 from carousel.net.errands import Errands
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
+from carousel.protocol import patterns
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage import disk, mounted, ranges, wire
 from carousel.storage.buffer import Buffer
@@ -122,7 +122,7 @@ def shown(url: URL | str) -> str:
 def may_see_token(first: URL, url: URL, token_hosts: Sequence[str]) -> bool:
     """Whether a redirect may take the token there. To leave its origin, it needs TLS."""
     host = (url.host or "").lower()
-    trusted = host == first.host or any(fnmatchcase(host, it.lower()) for it in token_hosts)
+    trusted = host == first.host or any(patterns.matches(host, it.lower()) for it in token_hosts)
     return url.origin() == first.origin() or (trusted and url.scheme == "https")
 
 
