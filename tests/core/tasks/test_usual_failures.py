@@ -6,7 +6,7 @@ from carousel.core.catalog import snapshot
 from carousel.core.catalog.usual import Usual
 from carousel.core.durations import Durations
 from carousel.protocol.commands import Amend, SettingsChange
-from carousel.protocol.worker import Cancel
+from carousel.protocol.worker import Cancel, Report
 from carousel.sim.workers import Worker
 from tests.support.failing_pilots import fail_at_once, starts
 from tests.support.productions import Works
@@ -194,7 +194,8 @@ def test_a_second_host_that_comes_later_still_shortens_the_list(failing):
     site.until(lambda: usual(site) == CUT)
     site.set_pool("late", True)
     site.finish()
-    assert usual(site) == SET_UP
+    told = [it.what for it in site.catalog.campaign("reco").facts.decisions if "usual" in it.what]
+    assert usual(site) == SET_UP and told[-1].endswith("before now may have had gzip:1")
 
 
 @pytest.mark.parametrize("trouble", ["busy", "fails"])
@@ -326,3 +327,23 @@ def test_a_redo_of_one_task_starts_from_its_roots_list(failing, again, commits):
     assert run_out(site, "fix").committed == commits
     assert usual(site, "fix") == (again if commits else SET_UP)
     assert not commits or len(site.runs) == 7
+
+
+def test_a_worker_that_drains_does_not_stay_for_a_result_that_waits_for_tape(failing):
+    failing(lambda *_: SET_UP)
+    site = Site(inventory([0, 1], [19_000, 19_000]), drives=1, pools=TWO_HOSTS)
+    site.submit("reco", each([0, 1]), seconds=1)
+    site.until(lambda: any(worker.finished for worker in site.nodes.workers))
+    (leaving := site.runs[0].worker).send(Report(draining=True))
+    site.until(lambda: not leaving.finished, 20)
+    site.finish()
+    assert site.status("reco").committed == 2
+
+
+def test_why_names_the_wait_for_a_second_host(failing):
+    site = Site(tidy(4), pools={"a": (1, 1), "b": (1, 1)})
+    failing(lambda attempt, _: SET_UP if attempt.campaign else {})
+    site.submit("long", each([3]), seconds=500, pools=["b"], cores=1)
+    site.until(lambda: site.runs)
+    site.submit("reco", each([0]))
+    site.until(lambda: "a second host" in site.status("reco").why.message, 400)

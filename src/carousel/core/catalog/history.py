@@ -76,4 +76,6 @@ def note_usual(campaign: Campaign, record: r.UsualChanged) -> None:
     allowed = before.counts if before and before.in_force else {}
     if usual.in_force and usual.counts != allowed:
         what = f"usual failures of revision {record.revision}: {excuses.listed(usual.counts)}"
+        if dropped := usual.excess(allowed):
+            what += f"; tasks that committed before now may have had {excuses.listed(dropped)}"
         decided(campaign, record, what)

@@ -257,13 +257,14 @@ def _waiting_for(context: Context, what: str, nodes: list[LiveNode]) -> Why | No
 
 
 def _by_usual_list(queue: TaskQueue) -> Why | None:
-    """Once all its open tasks have a result that waits."""
-    runs = (run for runs in queue.runs.values() for run in runs)
-    if not 0 < queue.open_tasks <= len(queue.runs) or not all(run.awaits_list for run in runs):
+    """Once no open task is left that runs, or that could."""
+    revision, runs = queue.campaign.revision, (run for its in queue.runs.values() for run in its)
+    usual = queue.campaign.facts.usual.get(revision)
+    if not usual or usual.in_force or not 0 < queue.open_tasks <= len(queue.runs):
         return None
-    message = (
-        "a process failed in each result so far, and a second host is to show if that is usual"
-    )
+    if not all(run.awaits_list or run.started == NOT_STARTED for run in runs):
+        return None
+    message = "a process failed in each result, and a second host must show if that is usual"
     return Why(limit="slots", message=message)
 
 
