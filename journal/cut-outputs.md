@@ -60,6 +60,7 @@ Now a host counts until its worker expires, a new leader waits out the workers' 
 The wait for a busy second host was first five minutes, for the sake of small requests. But a bad host is idle just because it is bad, while good ones run long tasks. It is now an hour.
 
 **A hang that reading found.** A worker offers 4 MiB of results at a time. Two waiting results with long lists of files would have kept the third from being offered. The verdict `waiting` frees that allowance.
+A worker also starts nothing once it keeps 1,000 results, so one campaign's wait could have stopped it for all. A host with 64 waiting results is now barred from that campaign until the list is known.
 
 ## Where the code departs from the prototype
 
@@ -85,6 +86,7 @@ A first version also looked at the output of the command's own process, and one 
 The leader's part is one record for each revision with no usual failure, and a few for any other. A one-task campaign with a failed process takes twice as long, as does a two-task campaign whose tasks ran on one of several hosts.
 
 On a real cluster the 32 faults ran as 32 campaigns of four tasks, on one host that had the fault and one that did not, with all coordinators killed once. All 128 tasks committed whole outputs, and each list was right.
+About 50 seeds of the random fault trials also ran with a failed process in every result, and each finished with no broken promise.
 
 ## What no rule can decide
 

@@ -5,6 +5,7 @@ import pytest
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.usual import Usual
 from carousel.core.durations import Durations
+from carousel.core.tasks.usual_failures import MAX_WAITING
 from carousel.protocol.commands import Amend, SettingsChange
 from carousel.protocol.worker import Cancel, Report
 from carousel.sim.workers import Worker
@@ -347,3 +348,16 @@ def test_why_names_the_wait_for_a_second_host(failing):
     site.until(lambda: site.runs)
     site.submit("reco", each([0]))
     site.until(lambda: "a second host" in site.status("reco").why.message, 400)
+
+
+def test_one_host_does_not_fill_up_with_results_that_wait_for_a_second(failing):
+    """A real worker starts nothing more, for any campaign, once it keeps 1,000."""
+    site = Site(tidy(2), pools={"a": (1, 2), "b": (1, 1)})
+    failing(lambda attempt, _: SET_UP if attempt.campaign else {})
+    site.submit("long", each([1]), seconds=600, pools=["b"])
+    site.until(lambda: site.runs)
+    site.submit("reco", [[0]] * 200, seconds=1)
+    site.wait(400)
+    assert MAX_WAITING <= len(site.nodes.workers[0].finished) < MAX_WAITING + 10
+    site.until(lambda: site.status("reco").committed == 200, 400)
+    assert len(site.runs) == 201

@@ -21,7 +21,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.usual import SAMPLE_ATTEMPTS, SAMPLE_HOSTS, Usual
 from carousel.core.context import Context
 from carousel.core.peers.presence import UP
-from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue, Worker
+from carousel.core.tasks.attempts import NOT_STARTED, Host, Run, TaskQueue, Worker
 from carousel.core.tasks.dispatch import Dispatcher
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.workforce import Workforce
@@ -30,6 +30,7 @@ from carousel.protocol.worker import SAMPLE_TASKS, Ended, Result, Verdicts
 
 MAX_PLACED = 3  # attempts that other hosts may start and end with no sample
 MAX_COMPARED = 64  # workers, for one of those
+MAX_WAITING = 64  # results that await a second host, before the first gets no more tasks
 PAUSE_FRACTION = 1 / 16  # of the time since the last sample: the pause between two looks
 
 
@@ -44,6 +45,7 @@ class _Wait:
     runs: dict[Run, None] = field(default_factory=dict)
     host_due_at: float = math.inf  # by then a second host must have started an attempt
     placed: list[Run] = field(default_factory=list)  # the attempts given to other hosts
+    full: Host | None = None  # it is barred from the campaign, since it has so many of the results
 
 
 class UsualFailures:
@@ -115,7 +117,7 @@ class UsualFailures:
         context, key = self._context, (run.queue.id, revision)
         if not (wait := self._waits.get(key)):
             wait = self._waits[key] = _Wait(run.queue, revision, context.now, context.now)
-        if not wait.runs:
+        if len(wait.runs) in (0, MAX_WAITING - 1):
             context.timers.set(context.now, self._look, wait)
         wait.runs[run] = None
         self._workforce.put_off(run)
@@ -140,6 +142,7 @@ class UsualFailures:
         wait.runs = {run: None for run in wait.runs if run.worker.runs.get(run.attempt) is run}
         over = [run for run in wait.runs if usual.in_force or not _can_win(campaign, run)]
         self._release(wait, over)
+        self._bar_full_host(wait, usual)
         if context.now >= wait.host_due_at or usual.in_force:
             unstarted = [run for run in wait.placed if run.started == NOT_STARTED]
             self._workforce.cancel(unstarted, only_waiting=True)
@@ -155,6 +158,20 @@ class UsualFailures:
             self._seek_samples(wait, usual)
         elif wait.placed and wait.revision == campaign.revision:  # its only result runs again
             self._awaits_host(wait, usual, self._pending(wait), may_repeat=False)
+
+    def _bar_full_host(self, wait: _Wait, usual: Usual) -> None:
+        """A worker that keeps too many results starts no task at all, of any campaign."""
+        campaign, is_full = wait.queue.id, len(wait.runs) >= MAX_WAITING
+        if is_full and len(usual.tasks) == SAMPLE_TASKS:  # so only a second host is lacking
+            host = self._workforce.hosts.get(usual.hosts[0])
+            if host and campaign not in host.barred:
+                wait.full, host.barred[campaign] = host, math.inf
+                self._workforce.recount()
+        elif wait.full:
+            if wait.full.barred.get(campaign) == math.inf:
+                del wait.full.barred[campaign]
+                self._workforce.recount()
+            wait.full = None
 
     def _seek_samples(self, wait: _Wait, usual: Usual) -> None:
         """Wait for further samples, ask for one, or put the list in force with those it has."""
