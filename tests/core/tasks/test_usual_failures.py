@@ -359,5 +359,6 @@ def test_one_host_does_not_fill_up_with_results_that_wait_for_a_second(failing):
     site.submit("reco", [[0]] * 200, seconds=1)
     site.wait(400)
     assert MAX_WAITING <= len(site.nodes.workers[0].finished) < MAX_WAITING + 10
+    assert not any(pool.quarantined for pool in site.status().pools)
     site.until(lambda: site.status("reco").committed == 200, 400)
     assert len(site.runs) == 201

@@ -297,6 +297,11 @@ class Host:
         self.barred: dict[int, float] = {}  # campaign: until when it gets none of its tasks
         self.bars: dict[int, float] = {}  # campaign: its last bar in this bad spell, in run times
 
+    @property
+    def is_quarantined(self) -> bool:
+        """Whether it is barred for its failures. A bar with no end only awaits a usual list."""
+        return any(until < math.inf for until in self.barred.values())
+
 
 class Holding:
     """What one group, or one owner in a group, has of a pool."""

@@ -580,7 +580,7 @@ class Figures:
             starved=starved,
             idle=slots - busy - starved,
             wanted_slots=wanted.get(pool.name, 0),
-            quarantined=sorted(host.name for host in hosts if host.barred),
+            quarantined=sorted(host.name for host in hosts if host.is_quarantined),
             drained=sorted(h.name for h in hosts if h.name in self._catalog.site.drained_hosts),
         )
 
