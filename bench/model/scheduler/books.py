@@ -1,9 +1,9 @@
 """The counts of room. Each changes only with the task or file that it counts."""
 
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from pathlib import Path
 
-from scheduler.state import MINOR, OWED, READING, STAGED, TAPE, Campaign, State, Task
+from scheduler.state import OWED, READING, STAGED, TAPE, Campaign, State, Task
 
 SPARE = 1 / 16  # of the cap: the most that is kept of files that may be evicted
 
@@ -16,8 +16,8 @@ class Books(State):
         self.users: Counter[int] = Counter()  # file -> its open, unfinished readers
         self.spare: dict[int, None] = {}  # loans that may be evicted, longest unused first
         self.spare_bytes = 0
+        self.pins: deque[tuple[float, int]] = deque()  # since when, and which file
         self.debts: dict[int, dict[int, list[Campaign]]] = defaultdict(dict)
-        self.owed_since = [0.0] * self.cartridges
         self.fronts: set[int] = set()  # debts that are leads
 
     def count_claim(self, c: Campaign, file: int, sign: int) -> None:
@@ -69,12 +69,12 @@ class Books(State):
 
     def book(self, file: int, sponsor: Campaign, in_turn: bool, guest: bool) -> None:
         size, owners, cartridge = self.size[file], self.owners[file], self.cartridge[file]
-        if not self.debts[cartridge]:
-            self.owed_since[cartridge] = self.now
         self.state[file], self.debts[cartridge][file] = OWED, []
         self.booked += size
         self.unread -= size
         self.pinned += size * (self.pending[file] > 0)
+        if self.pending[file]:
+            self.pins.append((self.now, file))
         if self.pending[file] and not in_turn:
             self.count_ahead(file, True)
         if guest:
@@ -93,8 +93,6 @@ class Books(State):
                 continue
             if not task.unbooked and not self.declines(task.campaign, sponsor):
                 self.mark_open(task, sponsor, in_turn=False, guest=False)
-            elif task.linked and self.pending[file] <= 1 / MINOR:
-                task.campaign.pinning[task] = None
 
     def declines(self, c: Campaign, sponsor: Campaign) -> bool:
         """Returns whether the campaign leaves a task unopened whose inputs a request has booked."""

@@ -61,7 +61,8 @@ class Line(State):
             if not self.append(c := self.entrance.popleft()):
                 self.entrance.append(c)
         if self.entrance and self.now >= self.redraw_s:
-            self.redraw_s, first = self.now + REDRAW_S, self.entrance[0]
+            first = self.entrance[0]
+            self.redraw_s = self.now + max(REDRAW_S, (self.now - first.since) / 4)
             alike = [c for c in self.entrance if c.account is first.account]
             if self.redraw(alike):
                 self.entrance = deque(c for c in self.entrance if c.account is not first.account)
@@ -124,11 +125,10 @@ class Line(State):
                 c.claims[file] += 1
             self.count_unopened(task, 1)
         self.add_stops(c)
+        self.pins += ((self.now, file) for file in c.pending if self.state[file] != TAPE)
         for task in c.tasks:
             if not task.unbooked:
                 self.mark_open(task, c, in_turn=False, guest=False)
-            elif task.unbooked < len(task.inputs):
-                c.pinning[task] = None
         self.lay_route(c)
         self.enqueue(c)
 
@@ -166,7 +166,6 @@ class Line(State):
     def leave_line(self, task: Task, in_turn: bool) -> None:
         task.open = True
         task.campaign.opened += 1
-        task.campaign.pinning.pop(task, None)
         self.count_unopened(task, -1)
         for file in task.inputs if task.linked else ():
             if task.turn == math.inf:

@@ -2,7 +2,6 @@
 
 import math
 from collections import deque
-from itertools import islice
 from pathlib import Path
 
 from scheduler.state import (
@@ -30,15 +29,16 @@ GREED = 16  # times the free room: the most that a production may have open
 CAUTION = 4  # bytes to commit, for each in the others' backlogs, to earn the free room once
 KEEP, SLOWER = 1 / 8, 4  # of the cap: kept from productions whose tasks run so many times longer
 PINS = 1 / 3  # of the usable room: the pins that a production may make beyond the line's width
-EARLY = 1 / 8  # of the cap: with more pins, no file is read early
+EARLY, EARLY_ALONE = 1 / 8, 0.4  # of the cap: with more pins, no file is read early
 # Of the cap: how far pins and backlogs may grow by the files that are shared with...
 FITS = 3 / 4  # a production,
 CEILING = 0.92  # a request,
 TOP = 0.98  # and a request of a higher priority
-PINNED = 3 / 4  # likewise for the pins alone
+PINNED = 1 / 2  # likewise for the pins alone
 OWN = 1 / 4  # what a group's earlier requests have on disk counts this much again
 ORPHAN = 1
-RELIEF = 1
+RESERVE = 1 / 32
+FULL = 1
 
 
 class Room(State):
@@ -55,6 +55,9 @@ class Room(State):
 
     def is_request(self, c: Campaign) -> bool:
         return c.volume < REQUEST * self.cap
+
+    def has_requests(self) -> bool:
+        return self.now < self.asked_s + MEMORY_S
 
     def usable(self) -> int:
         return self.cap - self.pinned - self.backlog
@@ -73,10 +76,12 @@ class Room(State):
         free, opened = self.cap - self.booked, c.unready + c.backlog + c.working
         if self.quickest and self.run_s(c) > SLOWER * self.run_s(self.quickest):
             free -= max(0, KEEP * self.cap - self.quickest.held)
+        has_requests = self.has_requests()
+        free = max(0, free - RESERVE * self.cap * has_requests)
         earned = (free / 2 + c.account.committed) / (CAUTION * (self.backlog - c.backlog) + 1)
         times = min(GREED, earned)
         left = (times * free - opened) / (1 + times)
-        if self.now > self.asked_s + MEMORY_S:
+        if not has_requests:
             return left
         usable = self.usable() + c.backlog
         return min(left, max(WINDOW * usable, c.working + FEED * usable) - opened)
@@ -109,8 +114,9 @@ class Room(State):
         """Returns whether a drive may read the file in passing, for tasks that are not open."""
         size = self.size[file]
         return (
-            self.pinned + size <= EARLY * self.cap
-            and max(self.booked, self.ahead_bytes + self.width()) + size <= IDLE * self.cap
+            self.pinned + size <= (EARLY if self.has_requests() else EARLY_ALONE) * self.cap
+            and self.ahead_bytes + self.width() + size <= IDLE * self.cap
+            and self.booked + size <= CEILING * self.cap
         )
 
     # What a campaign may leave on disk for others.
@@ -126,7 +132,7 @@ class Room(State):
             if not self.is_stalled(c):
                 left += OWN * c.group.lent
                 ceiling = TOP if self.weight(c) > self.weight(other) else CEILING
-            if other in self.linked and self.pinned + left > PINNED * self.cap:
+            if other in self.linked and self.pinned + left > PINNED * self.cap and ceiling < TOP:
                 return False
         return self.pinned + self.backlog + left <= ceiling * self.cap
 
@@ -197,7 +203,9 @@ class Room(State):
             self.starved = c, need, self.now
         return True
 
-    def obstacle(self, task: Task, welcome: dict[Campaign, bool]) -> Obstacle | None:
+    def obstacle(
+        self, task: Task, welcome: dict[Campaign, bool], frees: bool = False
+    ) -> Obstacle | None:
         c, size = task.campaign, self.size
         new = [file for file in task.inputs if self.state[file] == TAPE]
         if self.lacks_room(c, sum(size[file] for file in new)):
@@ -207,7 +215,16 @@ class Room(State):
         pins = [file for file in new if self.pending[file] > task.linked]
         if not pins or task is self.first(self.line):
             return None
-        if other := self.find_clogged(task, new):
+        if FULL and not self.is_request(c):
+            for other in {o: None for file in pins for o in self.owners[file] if o.pending[file]}:
+                if (
+                    other is not c
+                    and other.opened
+                    and not self.fits(c, other)
+                    and not self.room_for(other)
+                ):
+                    return Obstacle("room", other)
+        if not frees and (other := self.find_clogged(task, new)):
             return Obstacle("pins", other)
         jump = sum(size[file] for file in pins if file not in self.ahead)
         if jump and self.ahead_bytes + jump + self.width() > self.cap:
@@ -215,13 +232,13 @@ class Room(State):
         return None
 
     def try_open(
-        self, task: Task, sponsor: Campaign, welcome: dict[Campaign, bool], guest: bool = False
+        self, task: Task, sponsor: Campaign, welcome: dict[Campaign, bool], frees: bool = False
     ) -> Obstacle | None:
-        if not (obstacle := self.obstacle(task, welcome)):
+        if not (obstacle := self.obstacle(task, welcome, frees)):
             in_turn = task is self.first(self.line)
             for file in () if self.is_request(sponsor) else task.inputs:
                 self.end_loan(file)
-            self.mark_open(task, sponsor, in_turn, guest or self.is_request(sponsor))
+            self.mark_open(task, sponsor, in_turn, frees or self.is_request(sponsor))
             if self.starved and self.starved[0] is task.campaign:
                 self.starved = None
         return obstacle
@@ -255,15 +272,3 @@ class Room(State):
                 c.skipped.append(c.line.popleft())
             if not self.is_clogged(c) and self.ahead_bytes + self.width() <= IDLE * self.cap:
                 return
-
-    def relieve(self, c: Campaign) -> None:
-        """While pins are many, open the tasks that free more of them than they make."""
-        for task in list(islice(c.pinning, 4 * TRIES)):
-            if 2 * RELIEF * self.pinned < PINS * (self.cap - self.pinned - self.backlog):
-                return
-            if not task.open:
-                c.pinning[task] = c.pinning.pop(task)
-                new = sum(self.size[file] for file in task.inputs if self.state[file] == TAPE)
-                its_part = sum(self.size[file] / self.pending[file] for file in task.inputs)
-                if its_part > new and self.try_open(task, c, {}, guest=True) == ("room", c):
-                    return

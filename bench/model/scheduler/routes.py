@@ -25,7 +25,6 @@ class Routes(State):
 
     def plan(self, c: Campaign) -> Turn | None:
         """Returns debts that are worth a mount, or the route's next cartridge, or any debts."""
-        self.relieve(c)
         found = self.collect(c, self.is_quick(c)) or self.follow_route(c)
         if isinstance(found, Turn):
             return found

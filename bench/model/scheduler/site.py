@@ -8,13 +8,14 @@ from scheduler.books import Books
 from scheduler.drives import Drives
 from scheduler.line import Line
 from scheduler.ordering import Ordering
+from scheduler.relief import Relief
 from scheduler.room import Room
 from scheduler.slots import Slots
 from scheduler.state import TICK_S
 from scheduler.turns import Turns
 
 
-class Scheduler(Books, Line, Room, Slots, Ordering, Turns, Drives):
+class Scheduler(Books, Line, Room, Relief, Slots, Ordering, Turns, Drives):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
         self.unfinished, self.ticking = 0, False
@@ -29,6 +30,7 @@ class Scheduler(Books, Line, Room, Slots, Ordering, Turns, Drives):
         self.update_shares()
         self.update_pools()
         self.find_quickest()
+        self.free_pins()
         if self.starved and self.now - self.starved[2] > 2 * TICK_S:
             self.starved = None
         self.admit_queued()

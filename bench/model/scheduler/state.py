@@ -53,7 +53,6 @@ class Campaign(CampaignTurns):
     tasks: list["Task"] = field(default_factory=list)
     line: deque["Task"] = field(default_factory=deque)  # its part of the line
     skipped: list["Task"] = field(default_factory=list)  # taken from that, for a sick sharer
-    pinning: dict["Task", None] = field(default_factory=dict)  # unopened, with a booked input
     ready: deque["Task"] = field(default_factory=deque)
     claims: Counter[int] = field(default_factory=Counter)  # file -> its unfinished readers
     pending: Counter[int] = field(default_factory=Counter)  # file -> its unopened linked readers

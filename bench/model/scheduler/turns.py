@@ -133,7 +133,7 @@ class Turns(State):
     def next_turn(self, c: Campaign) -> Turn | None:
         """Returns the campaign's next turn, if that needs a drive. Without any turn, it naps."""
         if not (turn := self.plan(c)):
-            c.ticket, c.nap_s = 0, min(c.nap_s + RETRY_S / 2, TICK_S)
+            c.ticket, c.nap_s = 0, min(c.nap_s + RETRY_S / 2, HOUR)
             self.count_need(c)
             self.nap(c, c.nap_s)
         elif visit := self.visits.get(turn.cartridge):
