@@ -12,4 +12,4 @@ Found by model testers, on real processes, in several forms. One redesign ends t
 [the stall behind one closed successor](closed-successor-stalls-collect.md) and [the `collect` that never ends](slow-removal-never-ends.md).
 A successor that is damaged and keeps its size no longer passes for sound before a removal, either.
 
-**Tests.** `tests/core/outputs/test_holds.py`, `tests/storage/export/test_read_back.py`, `tests/formats/test_collecting.py`, and the trials' rule "removed a last version".
+**Tests.** `tests/core/outputs/test_holds.py`, `tests/storage/export/test_read_back.py`, `tests/storage/export/test_late_removal.py`, `tests/formats/test_collecting.py`, and the trials' rule "removed a last version".
