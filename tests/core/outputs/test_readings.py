@@ -2,10 +2,12 @@
 
 import pytest
 
+from carousel.core.catalog.records import TaskState
+from carousel.core.outputs.clerk import Clerk
 from carousel.errors import Conflict, Unavailable
 from carousel.protocol import delivery as m
+from carousel.protocol.commands import Destination
 from tests.support.deliveries import OWN, URL, Follower, Moving
-from tests.support.expected_failures import known, need
 
 OTHER = "s3://other"
 
@@ -70,11 +72,40 @@ def test_a_cursor_that_has_passed_a_forgotten_destination_is_refused(urls):
         follower.standing()
 
 
-@known("journal/bugs/moved-redo-leaves-two-outputs-standing.md")
 def test_a_redo_that_has_moved_alone_is_still_called_superseded_where_its_campaign_delivers():
     redo(site := Moving(path=OWN))
     site.amend("fix", url=OTHER)
     site.wait(500)
     redo(site, name="fix2")
-    need(Follower(site).standing() == site.winners())
+    assert Follower(site).standing() == site.winners()
     assert site.places[URL].standing() == site.winners()
+
+
+@pytest.mark.parametrize("change", [{"remove": True}, {"url": OTHER}], ids=str)
+def test_that_needs_neither_a_destination_of_that_redo_nor_an_answer_from_one(change):
+    site = Moving(path=OWN)
+    site.redo("reco", [3, 0, 2])
+    site.settle()
+    site.dead.add(OTHER)
+    site.amend("fix", **change)
+    site.restart()
+    site.redo("reco", [1, 2, 3], "fix2")
+    site.settle()
+    fix = site.catalog.campaign("fix")
+    stands = set(fix.attempt[fix.state == TaskState.COMMITTED].tolist())
+    assert len(stands) == 1 and site.places[URL].standing() == site.winners() | stands
+    assert site.status("fix2").ending == "complete"
+
+
+@pytest.mark.parametrize("name", ["reco", "skim"])
+def test_two_outputs_of_a_task_never_stand_at_one_place_though_its_clerk_is_behind(
+    monkeypatch, name
+):
+    site = Moving(path=OWN)
+    site.step("skim", "reco", destination=Destination(url=URL, path=OWN))
+    site.settle()
+    monkeypatch.setattr(Clerk, "advance", lambda _: None)
+    for called in ("fix", "fix2"):
+        site.redo(name, [0, 2], called)
+        site.settle()
+        assert site.places[URL].standing() == site.winners()

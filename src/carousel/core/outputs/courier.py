@@ -18,13 +18,14 @@ from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.succession import unvouched
 from carousel.core.context import Context
 from carousel.core.interface import Commit, Lookup
-from carousel.core.outputs import parcels
+from carousel.core.outputs import parcels, routines
 from carousel.core.outputs.archiving import Archiving
 from carousel.core.outputs.listings import record_listed
 from carousel.core.outputs.needs import PAGE_TASKS, Need, Needs, Tasks, pages
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet, Posting
 from carousel.core.outputs.owed import SETTLED, flagged, owed
+from carousel.core.outputs.predecessors import Predecessors
 from carousel.core.outputs.redirect import deliver_again
 from carousel.core.outputs.retention import may_go_unasked
 from carousel.core.outputs.senders import LOOKUP_FILES, Senders
@@ -50,6 +51,7 @@ class Courier:
         self._context, self._needs, self.stir = context, needs, partial(stir, self)
         self.senders = Senders(context, listeners, self, self.stir)
         self.archiving = Archiving(context, campaign, partial(self.sweep_in, 0))
+        self._predecessors = Predecessors(context, campaign)
         self.refusal = "", ""  # the latest: its task's name, and its cause
         self.ledger_trouble = ""
         self._in_hand: set[int] = set()  # tasks: unread, being read, queued or ordered
@@ -230,8 +232,7 @@ class Courier:
         if tasks := [entry.task_id for entry in entries]:
             self._arrived.update(tasks)
             self._lost.difference_update(tasks)
-            holds = partial(self._holds, self._outages)
-            self.outlet.post(Posting(entries, holds, partial(self._listed, self._outages, tasks)))
+            self._post(order, entries)
         for task in (sent[attempt].key.task for attempt in answer.archiving):
             self.archiving.add(task)
             if self._refused[task] and self._is_owed(task):  # what was in its way has gone
@@ -248,11 +249,33 @@ class Courier:
             self._needs.strike(self.campaign, np.array(tasks), node.facts.id)
             self.sweep_soon()
 
+    def _post(self, order: DeliverOutputs, entries: list[Entry]) -> None:
+        """Have one manifest list these outputs, and their tasks' earlier outputs as superseded."""
+
+        def post_with_predecessors() -> routines.Routine[None]:
+            earlier = yield from self._predecessors.entries(untold)
+            self.ledger_trouble = earlier if isinstance(earlier, str) else ""
+            if isinstance(earlier, str) or not self.outlet.is_fresh(order):
+                listed([])
+            else:
+                self.outlet.post(Posting(earlier + entries, holds, listed))
+
+        tasks, holds = [it.task_id for it in entries], partial(self._holds, self._outages)
+        listed = partial(self._listed, self._outages, tasks)
+        if untold := self._predecessors.untold(tasks):
+            routines.run(self._context, post_with_predecessors())
+        else:
+            self.outlet.post(Posting(entries, holds, listed))
+
     def _holds(self, outages: int, entry: Entry) -> bool:
-        return outages == self._outages and not self._closed and self._is_owed(entry.task_id)
+        if self._closed or outages != self._outages:
+            return False
+        if entry.event == "superseded":
+            return self._predecessors.is_untold(entry)
+        return self._is_owed(entry.task_id)
 
     def _listed(self, outages: int, tasks: list[int], entries: list[Entry]) -> None:
-        entries = entries if outages == self._outages else []
+        entries = [it for it in entries if it.event == "delivered" and outages == self._outages]
         self._arrived.difference_update(tasks)
         if len(entries) < len(tasks):
             self.sweep_soon()

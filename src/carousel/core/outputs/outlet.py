@@ -10,7 +10,7 @@ Files that were seen before an outage may be gone after it. So an order that fai
 waited for a manifest, and those outputs are delivered or read back again.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import partial
 from itertools import chain
@@ -52,6 +52,12 @@ class Posting:
 
 def _lasting(entries: list[m.Entry]) -> Posting:
     return Posting(entries, lambda _: True, lambda _: None, perishable=False)
+
+
+def _without_repeats(entries: Iterable[m.Entry]) -> list[m.Entry]:
+    """A clerk and a courier may both have posted that an output is superseded."""
+    keyed = {it.output_id if it.event == "superseded" else n: it for n, it in enumerate(entries)}
+    return list(keyed.values())
 
 
 @dataclass(slots=True)
@@ -329,7 +335,7 @@ class Outlet:
             taken.append((posting, list(filter(posting.holds, posting.entries))))
             weight += posting.weight
         then = partial(self._wrote, taken, weight)
-        if entries := [entry for _, its in taken for entry in its]:
+        if entries := _without_repeats(entry for _, its in taken for entry in its):
             self._number = max(self._context.next_id, self._number + 1, self._read_through + 1)
             previous = max(self._latest, root.facts.manifests.get(self.place, 0))
             intent = _Intent(self._number, previous, entries, then)
