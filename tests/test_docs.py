@@ -27,13 +27,13 @@ def anchors(page: Path) -> set[str]:
     return {re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings}
 
 
-@each(PAGES + JOURNAL)
-def test_links_lead_somewhere(page):
+def test_links_lead_somewhere():
     broken = []
-    for name, anchor in re.findall(r"]\(([^):#]*)(?:#([^)]*))?\)", page.read_text()):
-        target = page.parent / name if name else page
-        if not target.exists() or (anchor and anchor not in anchors(target)):
-            broken.append(f"{name}#{anchor}")
+    for page in PAGES + JOURNAL:
+        for name, anchor in re.findall(r"]\(([^):#]*)(?:#([^)]*))?\)", page.read_text()):
+            target = page.parent / name if name else page
+            if not target.exists() or (anchor and anchor not in anchors(target)):
+                broken.append(f"{page.relative_to(ROOT)}: {name}#{anchor}")
     assert broken == []
 
 

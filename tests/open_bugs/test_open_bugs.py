@@ -42,6 +42,6 @@ def test_the_promise_holds(script):
     assert done.stdout.endswith("holds\n")
 
 
-def test_the_readme_lists_each_script():
-    issues = (HERE.parents[1] / "README.md").read_text()
+def test_the_known_issues_list_each_script():
+    issues = (HERE.parents[1] / "docs/known-issues.md").read_text()
     assert [script.stem for script in SCRIPTS if f"`{script.stem}`" not in issues] == []
