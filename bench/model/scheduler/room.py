@@ -21,15 +21,15 @@ from scheduler.state import (
 # The usable room is the cap, less pins and backlogs.
 BACKLOG = 1 / 3  # of the working room: what one account may have waiting for slots
 START = 1 / 2  # of that, before the account has committed anything
-STALLED = 1  # of that, for which a stalled campaign's own tasks are opened
+STALLED = 1 / 4  # of that, for which a stalled campaign's own tasks are opened
 WINDOW = 0.55  # of the usable room: a production's open tasks, on a site that has requests
 FEED = 1 / 8  # of the usable room: what may be open beyond the running tasks in any case
 MEMORY_S = 7 * DAY  # a site has requests for so long after the last one
 GREED = 16  # times the free room: the most that a production may have open
 CAUTION = 4  # bytes to commit, for each in the others' backlogs, to earn the free room once
-KEEP, SLOWER = 1 / 8, 4  # of the cap: kept from productions whose tasks run so many times longer
+KEEP, SLOWER = 3 / 16, 4  # of the cap: kept from productions whose tasks run so many times longer
 PINS = 1 / 3  # of the usable room: the pins that a production may make beyond the line's width
-EARLY, EARLY_ALONE = 1 / 8, 0.4  # of the cap: with more pins, no file is read early
+EARLY, EARLY_ALONE = 1 / 16, 0.4  # of the cap: with more pins, no file is read early
 # Of the cap: how far pins and backlogs may grow by the files that are shared with...
 FITS = 3 / 4  # a production,
 CEILING = 0.92  # a request,
@@ -37,6 +37,7 @@ TOP = 0.98  # and a request of a higher priority
 PINNED = 1 / 2  # likewise for the pins alone
 OWN = 1 / 4  # what a group's earlier requests have on disk counts this much again
 ORPHAN = 1
+LEAST = 1 / 4
 RESERVE = 1 / 32
 FULL = 1
 
@@ -46,6 +47,7 @@ class Room(State):
         super().__init__(folder)
         self.productions: dict[Campaign, None] = {}
         self.quickest: Campaign | None = None  # the healthy production with the shortest tasks
+        self.stuck = 0
         self.asked_s = -math.inf  # when the last request came
         self.in_the_way: dict[Campaign, None] = {}
         self.starved: tuple[Campaign, int, float] | None = None  # who, for what room, and when
@@ -78,19 +80,23 @@ class Room(State):
             free -= max(0, KEEP * self.cap - self.quickest.held)
         has_requests = self.has_requests()
         free = max(0, free - RESERVE * self.cap * has_requests)
-        earned = (free / 2 + c.account.committed) / (CAUTION * (self.backlog - c.backlog) + 1)
+        stuck = max(0, self.stuck - c.stuck)
+        earned = (free / 2 + c.account.committed) / (CAUTION * stuck + 1)
         times = min(GREED, earned)
         left = (times * free - opened) / (1 + times)
         if not has_requests:
             return left
         usable = self.usable() + c.backlog
-        return min(left, max(WINDOW * usable, c.working + FEED * usable) - opened)
+        return min(left, max(WINDOW * usable, LEAST * self.cap, c.working + FEED * usable) - opened)
 
     def run_s(self, c: Campaign) -> float:
         """Returns how long the campaign's tasks run, as far as is known."""
         return c.seen_s / c.seen if c.seen else (self.now - c.began_s if c.running else 0)
 
-    def find_quickest(self) -> None:
+    def survey_productions(self) -> None:
+        for c in self.productions:
+            c.stuck = max(0, c.backlog - c.working)
+        self.stuck = sum(c.stuck for c in self.productions)
         well = (c for c in self.productions if c.unread and not self.is_backed_up(c, 1 / 2))
         well = (c for c in well if not self.is_stalled(c))
         self.quickest = min(well, key=self.run_s, default=None)

@@ -29,7 +29,7 @@ class Scheduler(Books, Line, Room, Relief, Slots, Ordering, Turns, Drives):
     def tick(self) -> None:
         self.update_shares()
         self.update_pools()
-        self.find_quickest()
+        self.survey_productions()
         self.free_pins()
         if self.starved and self.now - self.starved[2] > 2 * TICK_S:
             self.starved = None

@@ -119,14 +119,17 @@ class Slots(State):
         c.working -= task.weight
         c.group.running[attempt.pool] -= 1
         if outcome == "committed":
-            c.failures, c.seen = 0, 0.99 * c.seen + 1
+            c.failures *= attempt.since < c.failing_s
+            c.seen = 0.99 * c.seen + 1
             c.seen_s = 0.99 * c.seen_s + self.now - attempt.since
             c.seen_bytes = 0.99 * c.seen_bytes + task.weight
             c.account.committed += task.weight
             self.finish(task, "duplicate")
             self.unfinished -= not c.left
         elif not task.done:
-            c.failures += outcome == "failed"
+            if outcome == "failed":
+                c.failing_s = min(c.failing_s, attempt.since) if c.failures else attempt.since
+                c.failures += 1
             if not task.queued:
                 self.make_ready(task)
         self.ask_for_slot(c)

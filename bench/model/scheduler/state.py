@@ -64,12 +64,14 @@ class Campaign(CampaignTurns):
     unready: int = 0  # bytes of open tasks that wait for tape
     backlog: int = 0
     working: int = 0  # bytes of the running attempts
+    stuck: int = 0  # the part of its backlog that is over those, at the last tick
     volume: int = 0  # bytes of all its inputs
     promised: int = 0  # its part of its group's
     left: int = 0  # tasks, as are the next two
     opened: int = 0
     running: int = 0
     failures: int = 0  # in a row
+    failing_s: float = 0  # when the first of those began; an older attempt does not end the row
     seen: float = 0  # a moving count of commits,
     seen_s: float = 0  # their run times,
     seen_bytes: float = 0  # and their inputs
