@@ -9,7 +9,6 @@ from scheduler.state import OWED, TICK_S, Campaign, State
 
 WAIT = 0.5  # of the drive time that a cut wastes: how long a visit waits to avoid the cut
 LEVEL = 6  # mounts: at the end, the least difference between two cartridges that is worth a cut
-CHOOSE = 1
 
 
 class Cuts(State):
@@ -47,15 +46,14 @@ class Cuts(State):
         allowed: dict[Campaign, bool] = {}
         best, chosen = math.inf, None
         for visit in self.mounted.values():
-            if visit.cut or visit.leaving or visit.free_at < self.now + self.toll_s:
+            fresh = not (visit.has_read or visit.parked)
+            if fresh or visit.cut or visit.leaving or visit.free_at < self.now + self.toll_s:
                 continue
             if (turn := visit.turn).owner not in allowed:
                 allowed[turn.owner] = self.may_cut(c, turn.owner)
             if (allowed[turn.owner] or visit.parked) and self.drive_is_up(visit.drive):
                 cost = self.cut_at(visit) + WAIT * self.waste_s(visit)
-                if not CHOOSE:
-                    cost = visit.busy_until
-                cost += self.toll_s * (turn.quick + (not turn.sweep) + (not visit.has_read))
+                cost += self.toll_s * (turn.quick + (not turn.sweep))
                 if cost < best:
                     best, chosen = cost, visit
         return chosen
@@ -73,10 +71,11 @@ class Cuts(State):
 
     def level(self) -> None:
         """At the end, a cartridge that would outlast the rest gets the shortest sweep's drive."""
-        busy = not self.idle and not self.next_up and self.now >= self.level_at
-        if not busy or self.unread > self.drives * self.cartridge_bytes or not LEVEL:
+        if self.now < self.level_at or self.unread > self.drives * self.cartridge_bytes:
             return
         self.level_at = self.now + TICK_S
+        if self.next_up or any(map(self.drive_is_up, self.idle)):
+            return
         wanted = (v for v in range(self.cartridges) if self.callers.get(v) or self.debts.get(v))
         left = {cartridge: self.bytes_left(cartridge) for cartridge in wanted}
         mean, toll = sum(left.values()) / self.drives, self.toll_s * self.rate

@@ -29,7 +29,7 @@ class Claim(IntEnum):
 
 @dataclass(eq=False, slots=True, kw_only=True)
 class GroupTurns:
-    queue: list[tuple[Claim, float, int, "Campaign"]] = field(default_factory=list)  # a heap
+    queue: list[tuple[Claim, int, float, int, "Campaign"]] = field(default_factory=list)  # a heap
     drives: int = 0
     quick_drives: int = 0  # of those, the drives of its quick campaigns
     use: float = 0  # its part of the drives over the last day

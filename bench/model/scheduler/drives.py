@@ -12,8 +12,6 @@ from scheduler.routes import Routes
 from scheduler.shares import Shares
 from scheduler.state import OWED, READING, RETRY_S, STAGED, TICK_S
 
-PARK = 1
-
 
 class Drives(Shares, Routes, Reading, Cuts):
     def __init__(self, folder: Path) -> None:
@@ -85,10 +83,11 @@ class Drives(Shares, Routes, Reading, Cuts):
                 if turn := self.pass_on(visit, stay):
                     self.hand_over(visit, turn)
                     file = self.next_file(turn, visit.head)
-                elif visit.turn.blocked and stay and PARK and self.park(visit):
+                elif visit.turn.blocked and stay and self.park(visit):
                     return
             if file is not None:
                 start = self.now + self.travel_s(self.position[file] - visit.head)
+                self.recheck |= not visit.has_read
                 visit.has_read, visit.head, visit.nap_s = True, self.position[file], 0
                 visit.busy_until = start + self.size[file] / self.rate
                 self.at(start, self.begin_read, visit, file)

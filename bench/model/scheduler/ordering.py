@@ -10,7 +10,8 @@ import numpy as np
 from scheduler.state import MINOR, SMALL, TAPE, Campaign, State, Task
 
 SPARSE = 3  # a cartridge that feeds this many times more bytes of tasks does not lead
-AWAIT, TIES, ROTATE = 1, 4, 1
+LARGE = 3  # an input is large if its task weighs less than this many times its size
+TIES = 4  # tasks: fewer may span two cartridges by chance
 
 
 def measure(line: list[Task], size: list[int]) -> list[int]:
@@ -50,7 +51,7 @@ class Ordering(State):
         super().__init__(folder)
         self.name_rank: list[int] = self._files.rank("ordinal").to_list()
         self.rank: dict[int, int] = {}  # the cartridges in the order in which the line needs them
-        self.callers: dict[int, dict[Campaign, None]] = defaultdict(dict)  # large, with a stop
+        self.callers: dict[int, dict[Campaign, None]] = defaultdict(dict)  # who has a stop there
         self.rank_s = 0.0  # the time in which the drives move on by one rank
         self.ties = Counter[tuple[int, int]]()  # two cartridges -> the tasks that read both
         self.led: dict[int, list[Task]] = {}  # file -> the tasks that it leads
@@ -62,13 +63,16 @@ class Ordering(State):
         inputs: dict[int, list[int]] = defaultdict(list)
         for number, file in zip(c.terms.task.tolist(), listed, strict=True):
             inputs[number].append(file)
-        part = {file: self.size[file] // n + 1 for file, n in Counter(listed).items()}
+        readers = Counter(listed)
+        part = {file: self.size[file] // n + 1 for file, n in readers.items()}
         tasks = []
         for number, files in inputs.items():
             leads = files
             if len(files) > 1:
-                least, bulk = MINOR * max(part[f] for f in files), Counter[int]()
-                leads = [file for file in files if part[file] >= least]
+                few = min(readers[file] for file in files) / MINOR
+                leads = [file for file in files if readers[file] < few]
+                least, bulk = MINOR * max(part[file] for file in leads), Counter[int]()
+                leads = [file for file in leads if part[file] >= least]
                 for file in leads:
                     bulk[on[file]] += part[file]
                 home = max(bulk, key=bulk.__getitem__)
@@ -76,8 +80,7 @@ class Ordering(State):
             tasks.append(Task(c, number, files, leads, sum(part[file] for file in files)))
         linked = [task for task in tasks if task.linked]
         self.drop_leads(linked)
-        if AWAIT:
-            self.borrow_leads(linked)
+        self.borrow_leads(linked)
         return sorted(tasks, key=lambda task: (on[task.leads[0]], self.index[task.leads[0]]))
 
     def drop_leads(self, tasks: list[Task]) -> None:
@@ -101,15 +104,21 @@ class Ordering(State):
             task.leads = [file for file in near if feeds[on[file]] <= most]
 
     def borrow_leads(self, tasks: list[Task]) -> None:
-        """A stray task that shares inputs larger than itself takes the leads of their readers."""
-        peers: dict[tuple[int, ...], dict[int, list[Task]]] = defaultdict(dict)
+        """A task that lies apart from most readers of a large, shared input takes their leads."""
+        homes: dict[int, dict[int, list[Task]]] = defaultdict(dict)  # by file and cartridge
         for task in tasks:
-            if large := tuple(file for file in task.inputs if self.size[file] > task.weight):
-                peers[large].setdefault(self.cartridge[task.leads[0]], []).append(task)
-        for homes in peers.values():
-            most = max(homes.values(), key=len)
-            for task in (t for few in homes.values() if len(few) < MINOR * len(most) for t in few):
-                task.leads = most[len(most) // 2].leads
+            for file in task.inputs:
+                if LARGE * self.size[file] > task.weight:
+                    homes[file].setdefault(self.cartridge[task.leads[0]], []).append(task)
+        shared = [(max(at, key=lambda v: len(at[v])), at) for at in homes.values() if len(at) > 1]
+        kin = Counter[frozenset[int]]()
+        for main, at in shared:
+            kin.update({frozenset((main, v)): len(readers) for v, readers in at.items()})
+        for main, at in shared:
+            apart = [t for v in at if v != main and kin[frozenset((main, v))] < TIES for t in at[v]]
+            if 2 * len(apart) < sum(map(len, at.values())):
+                for task in apart:
+                    task.leads = at[main][len(at[main]) // 2].leads
 
     def draw_line(self, tasks: list[Task]) -> tuple[list[Task], list[int]]:
         """The first narrow one of six orders, or else the narrowest."""
@@ -122,7 +131,7 @@ class Ordering(State):
             if found[-1][1][0] <= SMALL * self.cap:
                 break
         line, widths = min(found, key=lambda pair: pair[1][0])
-        if ROTATE and (start := self.densest(line)):
+        if start := self.densest(line):
             turned = line[start:] + line[:start]
             if (its := measure(turned, self.size))[0] <= max(SMALL * self.cap, 1.5 * widths[0]):
                 return turned, its

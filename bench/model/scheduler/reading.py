@@ -4,10 +4,9 @@ from pathlib import Path
 
 from scheduler.drive_state import Turn
 from scheduler.routes import ERRAND
-from scheduler.state import OWED, TAPE, TRIES, Campaign, Obstacle, State
+from scheduler.state import TAPE, TRIES, Campaign, Obstacle, State
 
 HOLD = 16  # a mount is worth this many times its part of the drives' time, in time of the buffer
-AHEAD, LAST, RIDES = 1, 1, 1
 
 
 class Reading(State):
@@ -23,13 +22,6 @@ class Reading(State):
         if not files and turn.wraps and not turn.blocked and self.may_sweep(turn.owner):
             turn.cursor, turn.wraps = 0, False
             return self.sweep(turn)
-        if LAST:
-            long = self.toll_s * self.rate
-            return min(
-                files,
-                key=lambda f: (not files[f] and self.size[f] > long, at[f] < head, at[f]),
-                default=None,
-            )
         return min(files, key=lambda file: (at[file] < head, at[file]), default=None)
 
     def sweep(self, turn: Turn) -> int | None:
@@ -59,8 +51,7 @@ class Reading(State):
             if task.open:
                 continue
             if (c := task.campaign) is not owner:
-                rides = RIDES and self.state[file] == OWED and not self.is_request(owner)
-                if not rides and not self.carries(turn, c):
+                if not self.carries(turn, c):
                     continue
                 if c not in turn.welcome:
                     turn.welcome[c] = not self.is_backed_up(c, 1 / 2)
@@ -105,7 +96,7 @@ class Reading(State):
     def look_ahead(self, c: Campaign, at: int) -> None:
         """Books the long minor inputs that the route needs one round of the drives from now."""
         at = min(at + self.drives, len(c.route) - 1)
-        if AHEAD and not self.is_quick(c) and (tasks := self.stop_at(c, c.route[at])):
+        if not self.is_quick(c) and (tasks := self.stop_at(c, c.route[at])):
             for file in tasks[len(tasks) // 2].inputs:
                 long = self.size[file] > ERRAND * self.toll_s * self.rate
                 if long and file in self.minors[self.cartridge[file]]:

@@ -10,11 +10,8 @@ from scheduler.state import TRIES, Campaign, Obstacle, State, Task
 
 ERRAND = 4  # mounts: a quick campaign's stop that reads for less time is opened at once
 RUN = 32  # mounts: a new sweep needs room to read for so long
-WORTH = 32  # debts get a mount once the tasks that wait for them hold this part of the free room
-FOLLOW = 64
+WORTH = 96  # debts get a mount once the tasks that wait for them hold this part of the free room
 NEAR = 2  # times the drives: a cartridge so near the route's head is swept when it has debts
-WHOLE = 16  # such a sweep starts at the cartridge's start, if that is this part of the free room
-LEND, RIDERS, STAY, WRAP, ANY = 1, 1, 1, 1, 1
 
 
 class Routes(State):
@@ -28,18 +25,13 @@ class Routes(State):
         found = self.collect(c, self.is_quick(c)) or self.follow_route(c)
         if isinstance(found, Turn):
             return found
-        if found and found.cause in ("pins", "turn"):
-            if LEND and found.whose is not c and not self.is_quick(c):
-                lent = self.collect(found.whose, False) or self.follow_route(found.whose)
-                if isinstance(lent, Turn):
-                    return lent
-            if all(cartridge in self.visits for cartridge in c.owed):
-                self.follow_line(c, found)
+        if found and found.cause in ("pins", "turn") and all(v in self.visits for v in c.owed):
+            self.follow_line(c, found)
         return self.collect(c, True)
 
     def free_for(self, c: Campaign) -> float:
         """Returns the room for the campaign's sweeps, which open its riders' tasks too."""
-        riders = (other for other in c.riders if other.unready > other.backlog and RIDERS)
+        riders = (other for other in c.riders if other.unready > other.backlog)
         return min(map(self.room_for, (c, *riders)))
 
     def may_sweep(self, c: Campaign) -> bool:
@@ -125,9 +117,10 @@ class Routes(State):
             return None
         best, chosen, free, roomy = (False, -1.0), None, self.free_for(c), self.may_sweep(c)
         for cartridge, files in c.owed.items():
-            gain, front = sum(files.values()), self.is_front(c, cartridge)
-            if pressed or (FOLLOW if front and roomy else WORTH) * gain > free:
-                key = roomy and not front and WORTH * gain > free, gain
+            due = WORTH * (gain := sum(files.values())) > free
+            if due or pressed:
+                front = self.is_front(c, cartridge)
+                key = due and roomy and not front, gain
                 if key > best and self.may_have(c, cartridge):
                     best, chosen = key, (cartridge, front)
         if not chosen:
@@ -137,16 +130,15 @@ class Routes(State):
         if tasks and self.is_quick(c) and self.is_short(tasks, cartridge):
             self.begin(c, cartridge, tasks)
         elif front:
-            first = min(self.fronts.intersection(c.owed[cartridge]), key=self.index.__getitem__)
-            cursor = self.index[first] if WHOLE * self.position[first] > free else 0
-            return Turn(cartridge, c, sweep=True, cursor=cursor, wraps=bool(WRAP and cursor))
+            cursor = min(self.index[file] for file in c.owed[cartridge] if file in self.fronts)
+            return Turn(cartridge, c, sweep=True, cursor=cursor, wraps=True)
         return Turn(cartridge, c, sweep=False)
 
     def is_front(self, c: Campaign, cartridge: int) -> bool:
         """Returns whether a drive that pays the debts there should sweep on."""
         if self.fronts.isdisjoint(files := c.owed[cartridge]):
             return False
-        if self.is_quick(c) or not ANY:
+        if self.is_quick(c):
             return bool(self.stop_at(c, cartridge))
         if c.route and len(self.fronts.intersection(files)) <= TRIES / 2:
             gap = abs(self.rank.get(cartridge, 0) - self.rank.get(c.route[0], 0))
@@ -182,7 +174,7 @@ class Routes(State):
             return None
         leads = (self.index[file] for file in c.owed.get(cartridge, ()) if file in self.fronts)
         cursor = min(leads, default=self.resume.get(cartridge))
-        if cartridge not in self.rank and STAY:
+        if cartridge not in self.rank:
             cursor = bisect_left(self.shelf[cartridge], visit.head, key=self.position.__getitem__)
         if cursor is None:
             return None

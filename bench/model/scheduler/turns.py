@@ -23,8 +23,8 @@ CRITICAL = 0.6  # of the drives' remaining time: a campaign whose slots need mor
 QUICK_S = HOUR  # a campaign in more haste is quick
 SOON_S = 2 * HOUR  # the patience of a critical campaign, and the time over which backlog feeds it
 STARVING, SATED = 0.9, 1.3  # of what a campaign's slots can take: the supply at which it is so
-OFTEN = 1 / 2  # of the sweeps: when more are cut short, one more mount costs little
-PROBE = 1
+# A second mount of a cartridge is cheap if many sweeps are cut short, and each reads for long.
+OFTEN, DENSE = 1 / 8, 12  # of the sweeps; and mounts' time
 
 
 class Turns(State):
@@ -51,11 +51,12 @@ class Turns(State):
         claim, quick = self.claim(c, pace), self.is_quick(c)
         if c.critical or (c.backlog and claim > (Claim.CUTS if quick else Claim.WAITS)):
             self.nap(c, TICK_S)  # its claim changes as its backlog runs down
-        if PROBE and not (c.seen_s or c.opened or c.drives):  # it may prove to be critical
+        if not (c.seen_s or c.opened or c.drives):  # it may prove to be critical
             latest = min(latest, self.now + SOON_S)
         due = min(c.due, self.now + URGENT * c.patience) if quick else self.now + c.patience
         c.due, c.ticket = min(due, latest), next(self.tickets)
-        heapq.heappush(c.group.queue, (claim, c.due, c.ticket, c))
+        rank = -self.weight(c) if claim == Claim.CUTS and quick else 0
+        heapq.heappush(c.group.queue, (claim, rank, c.due, c.ticket, c))
         self.wanting[c.group] = None
         self.recheck |= claim == Claim.CUTS
 
@@ -98,13 +99,13 @@ class Turns(State):
         best, chosen = None, None
         for group in list(self.wanting):
             queue = group.queue
-            while queue and queue[0][2] != queue[0][3].ticket:
-                if not (c := heapq.heappop(queue)[3]).left:
+            while queue and queue[0][-2] != queue[0][-1].ticket:
+                if not (c := heapq.heappop(queue)[-1]).left:
                     self.count_need(c)
             if not queue:
                 del self.wanting[group]
                 continue
-            claim, due, _, c = queue[0]
+            claim, _, due, _, c = queue[0]
             key = group.standing, claim, group.quick_drives if claim == Claim.CUTS else 0, due
             if best is None or key < best:
                 best, chosen = key, c
@@ -127,7 +128,8 @@ class Turns(State):
         """Returns whether the campaign's sweeps leave the other's files out."""
         if c.group is not other.group and (self.is_request(c) or self.is_request(other)):
             return True  # a turn is charged to its owner's group
-        cheap = self.cut_part > OFTEN and c not in self.linked and other not in self.linked
+        cheap = self.cut_part > OFTEN and c.unread > DENSE * self.toll_s * self.rate * len(c.stops)
+        cheap = cheap and c not in self.linked and other not in self.linked
         return self.outranks(c, other) or (cheap and 2 * c.patience + HOUR < other.patience)
 
     def next_turn(self, c: Campaign) -> Turn | None:
