@@ -49,7 +49,7 @@ class CampaignTurns:
     need_s: float = 0  # the time that it needs of all drives
     declared_s: float = 0  # its need when it arrived
     patience: float = 0
-    haste: float = 0  # its patience by its declared need, its priority and its deadline alone
+    haste: float = 0  # its patience, by the need that it declared
     due: float = math.inf
     critical: bool = False  # its slots may set the site's end
     pressed: bool = False  # its deadline is near

@@ -36,7 +36,7 @@ class Routes(State):
 
     def may_sweep(self, c: Campaign) -> bool:
         run = min(RUN * self.toll_s * self.rate, self.cap / 4 / self.drives, c.unread)
-        needs_run = c.backlog or (c.opened and not self.is_quick(c))
+        needs_run = c.backlog or (c.opened and not self.is_request(c))
         free = self.free_for(c) - (run if needs_run else 0)
         return not c.parked and free > 0 and not self.is_full(c, free, 1 / 2)
 

@@ -21,10 +21,10 @@ from scheduler.state import (
 URGENT = 16  # a step of priority, and how much less patient a campaign must be to outrank another
 CRITICAL = 0.6  # of the drives' remaining time: a campaign whose slots need more is critical
 QUICK_S = HOUR  # a campaign in more haste is quick
-SOON_S = 2 * HOUR  # the patience of a critical campaign, and the time over which backlog feeds it
+SOON_S = 2 * HOUR  # the most that a critical campaign waits, and the time that backlog feeds it
 STARVING, SATED = 0.9, 1.3  # of what a campaign's slots can take: the supply at which it is so
-# A second mount of a cartridge is cheap if many sweeps are cut short, and each reads for long.
-OFTEN, DENSE = 1 / 8, 12  # of the sweeps; and mounts' time
+OFTEN = 1 / 8  # of the sweeps: when more are cut short, a sweep may leave longer campaigns out,
+FAVOUR = 1 / 64  # if their second mounts add less than this part to their need
 
 
 class Turns(State):
@@ -47,32 +47,33 @@ class Turns(State):
         if not c.left:
             return
         pace = self.pace(c)
-        self.set_patience(c, pace)
+        wait_s = self.set_patience(c, pace)
         claim, quick = self.claim(c, pace), self.is_quick(c)
         if c.critical or (c.backlog and claim > (Claim.CUTS if quick else Claim.WAITS)):
             self.nap(c, TICK_S)  # its claim changes as its backlog runs down
         if not (c.seen_s or c.opened or c.drives):  # it may prove to be critical
             latest = min(latest, self.now + SOON_S)
-        due = min(c.due, self.now + URGENT * c.patience) if quick else self.now + c.patience
+        due = min(c.due, self.now + URGENT * wait_s) if quick else self.now + wait_s
         c.due, c.ticket = min(due, latest), next(self.tickets)
         rank = -self.weight(c) if claim == Claim.CUTS and quick else 0
         heapq.heappush(c.group.queue, (claim, rank, c.due, c.ticket, c))
         self.wanting[c.group] = None
         self.recheck |= claim == Claim.CUTS
 
-    def set_patience(self, c: Campaign, pace: float) -> None:
-        """A campaign waits for as long as it needs of all drives, but not past its slack."""
-        own_s, slack_s = c.need_s, math.inf
-        if pace < self.rate * self.drives:
+    def set_patience(self, c: Campaign, pace: float) -> float:
+        """Returns how long the campaign waits for a drive: its patience, or its slack if less."""
+        own_s, all_s = c.need_s, CRITICAL * self.unread / self.rate / self.drives
+        slack_s = math.inf
+        if c.unread and pace < self.rate * self.drives:
             own_s = max(own_s, c.unread / pace + STRAGGLER * c.seen_s / c.seen)
-            slack_s = CRITICAL * self.unread / self.rate / self.drives - own_s
+            slack_s = max(all_s - own_s, SOON_S * min(1, all_s / own_s) ** 2)
         left_s = self.options[c.terms.name].get("deadline_s", math.inf) - self.now
         spare_s = left_s - 2 * own_s if own_s < left_s else math.inf
-        c.critical, c.pressed = slack_s < SOON_S, spare_s < SOON_S
+        c.critical, c.pressed = slack_s <= SOON_S, spare_s < SOON_S
         spare_s = max(spare_s, QUICK_S + abs(left_s) / 1000)  # so the earliest deadline goes first
         weight = self.weight(c)
-        c.haste = min(c.declared_s / weight, spare_s)
-        c.patience = min(c.need_s / weight, spare_s, max(slack_s, SOON_S))
+        c.haste, c.patience = min(c.declared_s / weight, spare_s), min(c.need_s / weight, spare_s)
+        return min(c.patience, slack_s)
 
     def claim(self, c: Campaign, pace: float) -> Claim:
         supply, stalled = c.drives * self.rate * c.density + c.backlog / SOON_S, self.is_stalled(c)
@@ -122,14 +123,16 @@ class Turns(State):
         heavy = c.group is not other.group and mine != Standing.LIGHT
         if heavy and self.weight(c) <= self.weight(other):
             return False
-        return self.outranks(c, other) or (c.starving and other.patience > SOON_S)
+        has_slack = not other.critical and other.patience > SOON_S
+        return self.outranks(c, other) or (c.starving and has_slack)
 
     def passes_over(self, c: Campaign, other: Campaign) -> bool:
         """Returns whether the campaign's sweeps leave the other's files out."""
         if c.group is not other.group and (self.is_request(c) or self.is_request(other)):
             return True  # a turn is charged to its owner's group
-        cheap = self.cut_part > OFTEN and c.unread > DENSE * self.toll_s * self.rate * len(c.stops)
-        cheap = cheap and c not in self.linked and other not in self.linked
+        mounts_s = self.toll_s * len(c.stops) / self.drives
+        cheap = self.cut_part > OFTEN and mounts_s < FAVOUR * other.need_s
+        cheap = cheap and c not in self.linked and other not in self.linked and not other.critical
         return self.outranks(c, other) or (cheap and 2 * c.patience + HOUR < other.patience)
 
     def next_turn(self, c: Campaign) -> Turn | None:
