@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the model of the scheduler on a scenario, and writes the trace.
+"""Runs the model of the scheduler on a scenario, and writes the trace. RULES.md has its rules.
 
 usage: one.py SCENARIO TRACE_DIR
 """

@@ -168,7 +168,10 @@ class Books(State):
             self.spare.setdefault(file) if spare else self.spare.pop(file)
 
     def evict_spare_files(self) -> None:
-        while self.spare_bytes > min(SPARE * self.cap, self.cap - self.booked):
+        kept = self.starved[1] if self.starved else 0
+        while self.spare and self.spare_bytes > min(
+            SPARE * self.cap, self.cap - self.booked - kept
+        ):
             self.count_spare(file := next(iter(self.spare)), False)
             if self.may_evict(file):
                 self.evict(file)

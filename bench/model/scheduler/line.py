@@ -72,7 +72,7 @@ class Line(State):
         files = [file for task in c.line for file in task.inputs]
         need = sum(self.size[file] for file in set(files) if file not in self.ahead)
         spare = self.cap - self.ahead_bytes - self.width() - c.group.promised
-        if need and need > min(spare, REQUEST * self.cap):
+        if need and (need > spare or (need > REQUEST * self.cap and not self.is_request(c))):
             return False
         c.promised = need
         c.group.promised += need

@@ -2,17 +2,17 @@
 
 import heapq
 
-from scheduler.state import HOUR, TAPE, State, Task
+from scheduler.state import HOUR, TAPE, Campaign, State, Task
 
 OLD_S = 2 * HOUR  # a younger pin is left to the sweep that made it
 SEEDS, TASKS = 16, 128  # the bounds of the search: pins for each tick, and tasks for each pin
 MANY = 1 / 16  # of the cap: fewer pins are left alone
-PRICE = 1 / 4000  # of the cap: the pins that a mount must free
-BUDGET = 1 / 2
+PRICE = 1 / 4000  # of the cap: what a mount must free, when pins equal the usable room
 
 
 class Relief(State):
     def free_pins(self) -> None:
+        """Searches around the pins that have gone longest without a search."""
         tries = SEEDS
         while tries and self.pins and self.pins[0][0] < self.now - OLD_S:
             file = self.pins.popleft()[1]
@@ -21,18 +21,20 @@ class Relief(State):
                 many = self.pinned - self.spare_bytes > MANY * self.cap
                 if many and self.pending[file] < TASKS and file not in self.spare:
                     tries -= 1
-                    for task in self.closure(file):
+                    for task in self.tasks_around(file):
                         if not task.open and self.try_open(task, task.campaign, {}, frees=True):
                             break
 
-    def closure(self, pin: int) -> list[Task]:
-        """Returns the tasks around a pin whose opening frees most pins for the mounts."""
+    def tasks_around(self, pin: int) -> list[Task]:
+        """Returns the tasks whose opening frees the most pins, less the price of their mounts.
+
+        The search takes a file's readers, and next the input that has the fewest readers left.
+        """
         tasks: dict[Task, None] = {}
         left: dict[int, int] = {}  # file -> its unopened linked readers outside `tasks`
-        cartridges: set[int] = set()
+        cartridges, welcome = set[int](), dict[Campaign, bool]()
         heap, gain, need, best = [(0, 0, pin)], 0, 0, (0.0, 0)
         price = PRICE * self.cap * self.usable() / self.pinned
-        welcome: dict = {}
         while heap and len(tasks) + heap[0][0] < TASKS:
             file = heapq.heappop(heap)[2]
             for task in self.readers[file] if left.get(file, 1) else ():
@@ -42,11 +44,8 @@ class Relief(State):
                 new = [f for f in task.inputs if f not in left and self.state[f] == TAPE]
                 size = sum(self.size[f] for f in new)
                 gain, need = gain - size, need + size
-                if (
-                    need > BUDGET * self.room_for(c)
-                    or self.is_backed_up(c, 1 / 2)
-                    or self.find_sharer(c, new, welcome)
-                ):
+                cramped = 2 * need > self.room_for(c) or self.is_backed_up(c, 1 / 2)
+                if cramped or self.find_sharer(c, new, welcome):
                     return list(tasks)[: best[1]]
                 cartridges.update(self.cartridge[f] for f in new)
                 for f in task.inputs:

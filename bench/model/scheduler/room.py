@@ -9,7 +9,6 @@ from scheduler.state import (
     IDLE,
     MINOR,
     REQUEST,
-    SMALL,
     TAPE,
     TRIES,
     Campaign,
@@ -22,24 +21,20 @@ from scheduler.state import (
 BACKLOG = 1 / 3  # of the working room: what one account may have waiting for slots
 START = 1 / 2  # of that, before the account has committed anything
 STALLED = 1 / 4  # of that, for which a stalled campaign's own tasks are opened
-WINDOW = 0.55  # of the usable room: a production's open tasks, on a site that has requests
-FEED = 1 / 8  # of the usable room: what may be open beyond the running tasks in any case
-MEMORY_S = 7 * DAY  # a site has requests for so long after the last one
 GREED = 16  # times the free room: the most that a production may have open
-CAUTION = 4  # bytes to commit, for each in the others' backlogs, to earn the free room once
+CAUTION = 4  # bytes to commit, for each in the others' stuck backlogs, to earn the free room once
 KEEP, SLOWER = 3 / 16, 4  # of the cap: kept from productions whose tasks run so many times longer
+MEMORY_S = 7 * DAY  # a site has requests for so long after the last one
+WINDOW = 0.55  # of the usable room: a production's open tasks, on a site that has requests
+FEED = 1 / 8  # of the cap: what may be open there beyond the running tasks in any case
 PINS = 1 / 3  # of the usable room: the pins that a production may make beyond the line's width
-EARLY, EARLY_ALONE = 1 / 16, 0.4  # of the cap: with more pins, no file is read early
+EARLY, EARLY_ALONE = 1 / 16, 0.4  # of the cap: the limit of pins for early reads; without requests
 # Of the cap: how far pins and backlogs may grow by the files that are shared with...
 FITS = 3 / 4  # a production,
 CEILING = 0.92  # a request,
 TOP = 0.98  # and a request of a higher priority
-PINNED = 1 / 2  # likewise for the pins alone
-OWN = 1 / 4  # what a group's earlier requests have on disk counts this much again
-ORPHAN = 1
-LEAST = 1 / 4
-RESERVE = 1 / 32
-FULL = 1
+PINNED = 1 / 2  # of the cap: how far requests of no higher priority may take the pins
+LEAST_SHARE, EXCESS = 1 / 16, 4  # what a group's requests hold beyond its share counts this often
 
 
 class Room(State):
@@ -47,16 +42,13 @@ class Room(State):
         super().__init__(folder)
         self.productions: dict[Campaign, None] = {}
         self.quickest: Campaign | None = None  # the healthy production with the shortest tasks
-        self.stuck = 0
+        self.stuck = 0  # the productions' backlogs, less what their running tasks hold
         self.asked_s = -math.inf  # when the last request came
         self.in_the_way: dict[Campaign, None] = {}
         self.starved: tuple[Campaign, int, float] | None = None  # who, for what room, and when
 
-    def is_small(self, c: Campaign) -> bool:
-        return c.unread < SMALL * self.cap
-
     def is_request(self, c: Campaign) -> bool:
-        return c.volume < REQUEST * self.cap
+        return c.volume < REQUEST * self.cap * (2 if c.terms.priority > 0 else 1)
 
     def has_requests(self) -> bool:
         return self.now < self.asked_s + MEMORY_S
@@ -78,16 +70,14 @@ class Room(State):
         free, opened = self.cap - self.booked, c.unready + c.backlog + c.working
         if self.quickest and self.run_s(c) > SLOWER * self.run_s(self.quickest):
             free -= max(0, KEEP * self.cap - self.quickest.held)
-        has_requests = self.has_requests()
-        free = max(0, free - RESERVE * self.cap * has_requests)
         stuck = max(0, self.stuck - c.stuck)
-        earned = (free / 2 + c.account.committed) / (CAUTION * stuck + 1)
-        times = min(GREED, earned)
+        earned = (max(free, 0) / 2 + c.account.committed) / (CAUTION * stuck + 1)
+        times = min(GREED, max(earned, earned**3))
         left = (times * free - opened) / (1 + times)
-        if not has_requests:
+        if not self.has_requests():
             return left
-        usable = self.usable() + c.backlog
-        return min(left, max(WINDOW * usable, LEAST * self.cap, c.working + FEED * usable) - opened)
+        window = max(WINDOW * (self.usable() + c.backlog), c.working + FEED * self.cap)
+        return min(left, window - opened)
 
     def run_s(self, c: Campaign) -> float:
         """Returns how long the campaign's tasks run, as far as is known."""
@@ -108,7 +98,7 @@ class Room(State):
     def is_backed_up(self, c: Campaign, part: float) -> bool:
         return c.account.backlog > 0 and c.account.backlog > part * self.backlog_limit(c)
 
-    def is_full(self, c: Campaign, free: int, part: float) -> bool:
+    def is_full(self, c: Campaign, part: float) -> bool:
         if not c.opened and not self.is_request(c):
             return False
         return not self.room_for(c) or self.is_backed_up(c, part)
@@ -136,7 +126,8 @@ class Room(State):
             if other.lends:
                 return True
             if not self.is_stalled(c):
-                left += OWN * c.group.lent
+                share = max(self.share_of(c.group), LEAST_SHARE)
+                left += EXCESS * max(0, c.group.lent - share * self.cap)
                 ceiling = TOP if self.weight(c) > self.weight(other) else CEILING
             if other in self.linked and self.pinned + left > PINNED * self.cap and ceiling < TOP:
                 return False
@@ -167,7 +158,7 @@ class Room(State):
                 if other not in seen and self.holds_up(other, c, welcome):
                     return other
                 seen.add(other)
-        if len(seen) == 1 or not self.backlog or self.is_request(c) or not ORPHAN:
+        if len(seen) == 1 or not self.backlog or self.is_request(c):
             return None
         for file in (file for file in new if 0 < self.pending[file] <= 1 / MINOR):
             for task in self.readers[file]:
@@ -177,6 +168,17 @@ class Room(State):
                         if self.holds_up(other, task.campaign, welcome):
                             return other
                         seen.add(other)
+        return None
+
+    def find_full(self, c: Campaign, pins: list[int]) -> Campaign | None:
+        """Returns another campaign that lacks the room to open the tasks for these pins."""
+        for other in {o: None for file in pins for o in self.owners[file] if o.pending[file]}:
+            if (
+                other is not c
+                and other.opened
+                and not (self.fits(c, other) or self.room_for(other))
+            ):
+                return other
         return None
 
     def find_clogged(self, task: Task, new: list[int]) -> Campaign | None:
@@ -202,7 +204,7 @@ class Room(State):
         free, idle = self.cap - self.booked, self.pinned + self.backlog
         if self.starved and self.starved[0] is not c and self.booked > idle:
             free -= self.starved[1]
-        if need <= free and not self.is_full(c, free, 1):
+        if need <= free and not self.is_full(c, 1):
             return False
         its_turn = not self.starved or self.starved[0] is c
         if its_turn and not c.opened and free < need <= self.usable() and not self.is_stalled(c):
@@ -221,15 +223,8 @@ class Room(State):
         pins = [file for file in new if self.pending[file] > task.linked]
         if not pins or task is self.first(self.line):
             return None
-        if FULL and not self.is_request(c):
-            for other in {o: None for file in pins for o in self.owners[file] if o.pending[file]}:
-                if (
-                    other is not c
-                    and other.opened
-                    and not self.fits(c, other)
-                    and not self.room_for(other)
-                ):
-                    return Obstacle("room", other)
+        if not self.is_request(c) and (other := self.find_full(c, pins)):
+            return Obstacle("room", other)
         if not frees and (other := self.find_clogged(task, new)):
             return Obstacle("pins", other)
         jump = sum(size[file] for file in pins if file not in self.ahead)
@@ -262,7 +257,7 @@ class Room(State):
                 c.skipped.clear()
         for _ in range(32 * TRIES):
             task = self.first(self.line_of(obstacle))
-            if not task or c.unready > self.room_for(c) + self.unready - c.unready:
+            if not task or 2 * c.unready > self.room_for(c) + self.unready:
                 return
             while found := self.try_open(task, sponsor, welcome):
                 if found.cause in ("room", "sharer"):

@@ -38,7 +38,7 @@ class Routes(State):
         run = min(RUN * self.toll_s * self.rate, self.cap / 4 / self.drives, c.unread)
         needs_run = c.backlog or (c.opened and not self.is_request(c))
         free = self.free_for(c) - (run if needs_run else 0)
-        return not c.parked and free > 0 and not self.is_full(c, free, 1 / 2)
+        return not c.parked and free > 0 and not self.is_full(c, 1 / 2)
 
     def may_have(self, c: Campaign, cartridge: int) -> bool:
         """Returns whether the cartridge is free, or the campaign may take it over in its drive."""

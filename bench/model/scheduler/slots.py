@@ -14,6 +14,7 @@ from scheduler.state import (
     RETRY_S,
     STRAGGLER,
     TICK_S,
+    TRIES,
     Campaign,
     Group,
     State,
@@ -21,6 +22,7 @@ from scheduler.state import (
 )
 
 BREAKER = 8  # failures in a row after which a campaign starts one attempt a tick
+UNKNOWN_S = 2 * HOUR  # taken as the usual run time of a campaign of few tasks and no commit
 SLOT_GRACE = 1 / 24  # of a pool over a day: what a group may use beyond its share, unnoticed
 FEW_SLOTS = 3  # the least such grace, which matters in a small pool
 
@@ -107,6 +109,8 @@ class Slots(State):
         if (task := self.attempts.get(attempt)) and not task.queued and len(task.attempts) == 1:
             c = task.campaign
             usual_s = task.weight * c.seen_s / c.seen_bytes if c.seen_s else math.inf
+            if not c.seen_s and c.left <= TRIES:
+                usual_s = UNKNOWN_S
             if self.now - attempt.since > usual_s * STRAGGLER / (1 if c.unread or c.ready else 2):
                 self.make_ready(task, first=True)
             else:
