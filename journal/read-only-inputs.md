@@ -1,5 +1,7 @@
 # Shared inputs as read-only regular files
 
+*A cached file is now mounted only with `in_place`, and has no hard link: see [the last section](#what-a-model-tester-found).*
+
 ## The problem
 
 Two problems have one answer.
@@ -62,3 +64,39 @@ The rest of the gap was not profiled. It includes the first fetch, the first tas
 The job took 12.9, 8.9 and 6.4 s, against 7.3, 7.3 and 6.2. An unmount waits for a grace period of the kernel, which is the likely cause on a busy machine. It was not measured on a quiet one.
 
 A step's `shared` files come as outputs, which the worker does not cache. They are still fetched for each task.
+
+## What a model tester found
+
+It ran 16 small commands on a shared input of 1.5 to 2.1 MB, with 24 tasks each, on real processes. **The rule for which inputs are read-only was wrong.**
+
+| command | got |
+| --- | --- |
+| `sh -c 'echo "gain 2" >> calib; use calib'` | [1 result of one kind and 23 of another](bugs/shared-input-writable-once.md), and `wait` exited with 0 |
+| `gunzip`, `sed -i`, `ln`, `mv`, `chmod`, and `>>` in a `script` | The first task committed, and the other 23 failed. A trial of under eight tasks has no cached file |
+| `gunzip -k`, `bunzip2 -k` | The same, though they only read. They refuse a file with a second hard link |
+| `tar` | 1 of 24 failed. Each task's hard link changed the file's `ctime` under the other tasks |
+
+| option | verdict |
+| --- | --- |
+| Mount for the first task too | A small trial and a worker with no mounts still differ. A script of 0.5.0 that ignores a failed write would silently change its result |
+| Mount once a task has left its copy unchanged | A guess: a later task may write |
+| **Mount only with `in_place`** | Chosen. That key already declares that the command only reads. The default is right for every command, and is no break |
+| Pass each private copy on to the next task, if its time of last write and its sum are unchanged | Not built. It needs no mount and no declaration. Summing 100 MB took 13 CPU-ms, against 72 for the copy with its sum. It is the next thing to try for the default |
+
+**The default has lost the gain.** A worker that saw no buffer ran 200 tasks with three calibrations of 100 MB, on 4 slots, under a load of about 65:
+
+| | seconds | the worker's CPU-seconds |
+| --- | --- | --- |
+| default | 17.6, 12.8, 12.3 | 50, 45, 41 |
+| `in_place` | 5.4, 4.5, 5.4 | 7.4, 5.3, 5.9 |
+
+Two more changes went with that.
+
+- A cached file is a symbolic link under its mount, as a staged copy is. So it has one link and a steady `ctime`, which is compared again. The cache keeps the file until the attempt ends.
+- Only the folders that have a linked input are covered, and each file in them is mounted. Before, every copied input of the task got a second hard link.
+
+A third change was taken back: with `in_place`, an attempt failed if it wrote to a copied input. The checker's payload does just that, to show that it harms no other task, and 0.5.0 allowed it.
+So a command that declares `in_place`, writes to an input and ignores the error still gives one result with a copy and another with a mount, as in 0.5.0.
+
+**What held.** Four campaigns of 150 tasks, commands and functions, ran with and without `in_place`. Each node was killed in turn, the calibration was corrected, and its node was drained.
+All 600 results had the right bytes, `outdated` listed exactly those from the old calibration, and no mount stayed behind.

@@ -1,6 +1,6 @@
 # A shared input that had rotted in a worker's cache was given to tasks
 
-*A large shared input is now mounted, and not copied: see [read-only-inputs.md](../read-only-inputs.md).*
+*With `in_place`, a large shared input is now mounted, and not copied: see [read-only-inputs.md](../read-only-inputs.md).*
 
 **Found.** By a model tester. After one byte changed, 38 of 40 tasks committed on the bad
 calibration.

@@ -1,23 +1,22 @@
-"""Tasks read a campaign's shared inputs where the worker has cached them, and can harm none."""
+"""With `in_place`, tasks read shared inputs where the worker has cached them, and can harm none."""
 
 import asyncio
-import os
 import sys
 import zlib
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from carousel.protocol.shell import FUNCTION
 from carousel.protocol.worker import Input
 from carousel.worker import in_place, staging
+from carousel.worker.function import SAMPLE_TASKS
 from carousel.worker.heritage import Heritage
-from carousel.worker.job import Job
 from carousel.worker.orders import Source
 from tests.support.batch_systems import installed
 from tests.support.bench import WAITS, needs_namespaces
 from tests.support.images import make_image
-from tests.support.payloads import attempt, payload
 from tests.support.sites import until
 
 pytestmark = needs_namespaces
@@ -49,8 +48,9 @@ def cached(bench) -> Path:
     return path
 
 
-async def shell(bench, hot, script: str) -> bytes:
-    return (await bench.run("sh", "-c", script, "{input}", ">", "x", inputs=[hot]))["x"]
+async def shell(bench, hot, script: str, in_place: bool = True) -> bytes:
+    words = "sh", "-c", script, "{input}", ">", "x"
+    return (await bench.run(*words, inputs=[hot], in_place=in_place))["x"]
 
 
 async def test_tasks_share_the_cached_file_itself_and_none_can_change_it(bench, hot):
@@ -62,13 +62,30 @@ async def test_tasks_share_the_cached_file_itself_and_none_can_change_it(bench, 
     assert bench.storage.fetches[hot.copy] == 1
 
 
-async def test_a_tasks_own_input_stays_writable_when_other_campaigns_read_it_too(bench, hot):
-    for number in (11, 12, 13):
-        words = "sh", "-ec", 'echo >> "$0"; mv "$0" "$1"', "{input}", "{output}/x"
-        job = Job(attempt(number, hot, campaign=number), payload(*words, campaign=number))
-        (await bench.runner.run(job, bench.storage)).discard()
-        assert bench.storage.outputs[number] == {"x": DARK + b"\n"}
+async def test_without_in_place_every_task_may_change_a_shared_input(bench, hot):
+    for _ in range(3):
+        script = 'echo >> "$0"; mv "$0" own; cat own'
+        assert await shell(bench, hot, script, in_place=False) == DARK + b"\n"
     assert bench.storage.fetches[hot.copy] == 1
+
+
+async def test_other_tasks_leave_no_trace_on_a_shared_input(bench, hot):
+    """`gunzip -k` refuses a file with further links, and `tar` fails if the ctime changes."""
+    script = 'stat -c "%h %z" "$0"'
+    reading = asyncio.create_task(shell(bench, hot, f"{script}; ({WAITS}) >&2; {script}"))
+    await until(bench.pids.exists)
+    seen = await shell(bench, hot, script)
+    bench.pids.with_suffix(".go").touch()
+    assert seen.startswith(b"1 ") and await reading == seen * 2
+
+
+@pytest.mark.parametrize("folder", ["/raw", "/darks"], ids=["apart", "together"])
+async def test_a_copied_input_of_a_task_with_a_mounted_one_has_no_further_link(bench, hot, folder):
+    own, dark = bench.storage.stage(b"own"), replace(hot, path="/darks/dark")
+    words = "sh", "-ec", 'stat -c %h "$@"; cat "$@"', "sh", "{inputs}", ">", "x"
+    inputs = [replace(own, path=f"{folder}/own"), dark]
+    await bench.run(*words, inputs=inputs)
+    assert (await bench.run(*words, inputs=inputs, in_place=True))["x"] == b"1\n1\nown" + DARK
 
 
 async def test_a_worker_that_makes_no_mounts_gives_each_task_a_copy(bench, monkeypatch):
@@ -95,20 +112,21 @@ async def test_a_cached_file_that_has_changed_is_fetched_again(bench, hot, harm)
 @pytest.mark.parametrize("end", ["true", "false"])
 async def test_a_change_during_the_task_voids_the_attempt(bench, hot, end):
     words = "sh", "-c", f"{WAITS}; cat {{input}}; {end}", ">", "x"
-    failing = asyncio.create_task(bench.fail(*words, inputs=[hot]))
+    failing = asyncio.create_task(bench.fail(*words, inputs=[hot], in_place=True))
     await until(bench.pids.exists)
     cached(bench).write_bytes(b"dirk")
     bench.pids.with_suffix(".go").touch()
     assert (await failing).outcome == "worker"
 
 
-async def test_an_eviction_does_not_disturb_a_task(bench, hot):
+async def test_a_cached_file_is_evicted_only_after_the_task_that_has_it_mounted(bench, hot):
     reading = asyncio.create_task(shell(bench, hot, f'({WAITS}) >&2; cat "$0"'))
     await until(bench.pids.exists)
-    await bench.run("echo", ">", "x", inputs=[bench.storage.stage(bytes(99), shared=True)])
-    assert cached(bench).stat().st_size == 99
+    await bench.run("echo", ">", "x", inputs=[large := bench.storage.stage(bytes(99), shared=True)])
     bench.pids.with_suffix(".go").touch()
     assert await reading == DARK
+    await bench.run("echo", ">", "x", inputs=[large])
+    assert cached(bench).stat().st_size == 99
 
 
 async def test_a_shepherd_that_takes_an_attempt_over_guards_the_cached_file(bench, hot):
@@ -118,7 +136,7 @@ async def test_a_shepherd_that_takes_an_attempt_over_guards_the_cached_file(benc
 
 
 async def test_no_mount_stays_behind_even_if_the_command_moves_its_inputs(bench, hot):
-    script = "wc -l < /proc/self/mounts; mv ../in/0 ../in/moved"
+    script = "wc -l < /proc/self/mounts; mv ../in ../moved"
     assert len({await shell(bench, hot, script) for _ in range(3)}) == 1
 
 
@@ -126,10 +144,13 @@ async def test_no_mount_stays_behind_even_if_the_command_moves_its_inputs(bench,
 async def test_a_function_that_stays_up_gets_each_tasks_mount(bench, hot, tmp_path, is_inside):
     (tmp_path / "work.py").write_text(WORK)
     keys = {"env": {"PYTHONPATH": str(tmp_path), "PATH": f"{sys.base_prefix}/bin"}}
+    keys["in_place"] = True
     if is_inside:
         keys["env"]["APPTAINER_BIND"] = f"{sys.base_prefix},/lib,{tmp_path}/work.py"
         keys["env"]["APPTAINER_NO_MOUNT"] = "tmp,cwd"
         keys["container"] = installed("apptainer") and make_image(tmp_path / "image", "")
+    for _ in range(SAMPLE_TASKS):  # the process may end after each of these
+        await bench.run(FUNCTION, "work:run", inputs=[hot], **keys)
     said = {(await bench.run(FUNCTION, "work:run", inputs=[hot], **keys))["x"] for _ in range(3)}
     assert len(said) == 1 and said.pop().startswith(DARK + b" ro ")
 
@@ -143,6 +164,7 @@ def test_a_file_is_summed_once_and_again_when_that_is_due(tmp_path, monkeypatch)
         return sums[-1]
 
     def links() -> bool:
+        (tmp_path / "input").unlink(missing_ok=True)
         source = Source("", str(path), zlib.adler32(DARK), True)
         wanted = Input(1, 1, "s1", len(DARK), True)
         is_linked = reader.link_cached(wanted, source, str(tmp_path / "input"))
@@ -152,9 +174,9 @@ def test_a_file_is_summed_once_and_again_when_that_is_due(tmp_path, monkeypatch)
     monkeypatch.setattr(in_place.streams, "adler32_of", slow_sum)
     monkeypatch.setattr(in_place, "time", type("Clock", (), {"monotonic": lambda: clock[0]}))
     (path := tmp_path / "cached").write_bytes(DARK)
-    reader, before = in_place.InPlace(Heritage([], False), True), path.stat()
+    monkeypatch.setattr(in_place, "_stamp", lambda _: (len(DARK),))
+    reader = in_place.InPlace(Heritage([], False), True)
     assert links() and links() and len(sums) == 1
     path.write_bytes(b"dirk")  # as rot does, with no trace in the inode
-    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
     clock[0] += in_place.TRUST_FACTOR
     assert not links() and not (tmp_path / "input").exists()

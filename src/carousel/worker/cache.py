@@ -25,7 +25,6 @@ class _Entry(Generic[T]):
     size: int
     users: int = 0
     value: T | None = None
-    first_readers: dict[int, int] = field(default_factory=dict)  # a task for each campaign
     loading: asyncio.Lock = field(default_factory=asyncio.Lock)
 
 
@@ -66,10 +65,6 @@ class Cache(Generic[T]):
             entry.users -= 1
             if entry.value is None and not entry.users:
                 self._drop(file)
-
-    def is_reread(self, wanted: Input, campaign: int, task: int) -> bool:
-        """For one who holds it. Say whether another task of this campaign has held it before."""
-        return self._entries[_key(wanted)].first_readers.setdefault(campaign, task) != task
 
     def reject(self, wanted: Input, value: T) -> None:
         """For one who holds it, and finds it gone or changed. The next user loads it again."""

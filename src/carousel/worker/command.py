@@ -8,6 +8,7 @@ import tempfile
 import time
 from collections import deque
 from collections.abc import Callable, Mapping, Sequence
+from contextlib import AsyncExitStack
 from functools import partial
 from pathlib import Path
 
@@ -120,7 +121,8 @@ class CommandRunner:
         folder, stored = next(self._folders), None
         try:
             try:
-                made, receipts = await self._produce(job, folder, storage)
+                async with AsyncExitStack() as holds:
+                    made, receipts = await self._produce(job, folder, storage, holds)
             except BaseException:
                 if job.shepherd:
                     await job.shepherd.stop()
@@ -162,13 +164,13 @@ class CommandRunner:
         return time.monotonic() < self._began[0] + BUSY_S
 
     async def _produce(
-        self, job: Job, folder: str, storage: StorageClient
+        self, job: Job, folder: str, storage: StorageClient, holds: AsyncExitStack
     ) -> tuple[orders.Made, list[Receipt]]:
         """Give the output, and the receipts that its shepherd could get at the first try."""
         self._began.append(time.monotonic())
         begin = orders.Begin(job.attempt, folder, [], token=self._token(), terse=self._is_busy)
         while True:
-            shepherd = await self._begin(job, begin, storage)
+            shepherd = await self._begin(job, begin, storage, holds)
             while isinstance(message := await shepherd.next(), orders.Fetched | orders.Freed):
                 if isinstance(message, orders.Freed):
                     job.free_slot()
@@ -195,7 +197,9 @@ class CommandRunner:
             shepherd.send(orders.Leave())
         return message, receipts
 
-    async def _begin(self, job: Job, begin: orders.Begin, storage: StorageClient) -> Shepherd:
+    async def _begin(
+        self, job: Job, begin: orders.Begin, storage: StorageClient, holds: AsyncExitStack
+    ) -> Shepherd:
         """Hand the attempt to a shepherd, and see to all that it is known to need."""
         payload, inputs = job.payload, job.attempt.inputs
         encoded = self._encoded(payload)
@@ -219,7 +223,7 @@ class CommandRunner:
             self._send(job, shepherd, begin, storage)
             return shepherd
         if is_first:
-            await self._staging.stage(job.attempt, storage, ask, payload.in_place)
+            await self._staging.stage(inputs, storage, ask, payload.in_place, holds)
         else:
             await ask(None)
         if sent and self._sent and not (target := Path(begin.folder, "sent")).exists():

@@ -1,8 +1,8 @@
 """Lets a command read files where they lie: in a node's buffer, or in the worker's cache.
 
-Such an input is first a link: a symbolic one to a staged copy, or a hard one to a cached file. For
-the time of the command, a read-only mount covers the link (see read_only.py). The shepherd also
-mounts the whole buffer read-only in its own namespace, which no command can undo.
+Only a campaign with `in_place = true` does. Such an input is first a symbolic link. For the time of
+the command, a read-only mount covers the link (see read_only.py). The shepherd also mounts the
+whole buffer read-only in its own namespace, which no command can undo.
 
 The node may delete a copy at any time, and empties it so that the cap holds. A cached file can be
 changed from outside. So an attempt counts only if all such files outlast the command unchanged.
@@ -30,7 +30,7 @@ SETTLED = ".ok"  # a copy with any other ending is about to be renamed
 # An unchanged file is summed again after so many times as long as its last sum took, to find rot.
 TRUST_FACTOR = 100
 
-Stamp = tuple[int, int, int]  # a file's size, inode and time of last change
+Stamp = tuple[int, ...]  # a file's size, inode, time of last write, and time of last change
 
 
 class InPlace:
@@ -38,7 +38,7 @@ class InPlace:
         self._heritage, self._may_mount = heritage, may_mount
         self._lock = threading.Lock()  # inputs are linked on several threads
         self._staged: dict[str, Stamp] = {}  # the present attempt's copies, by their own path
-        self._cached: dict[str, tuple[FileIO, Stamp]] = {}  # its cached files, by the input's path
+        self._cached: dict[str, Stamp] = {}  # likewise its cached files
         self._trusted_until: dict[tuple[str, Stamp, int | None], float] = {}
         self._buffers: dict[str, float] = {}  # that are mounted, and when each was last used
         self._buffers_shown = 0
@@ -60,16 +60,14 @@ class InPlace:
         """Link `path` to a cached file, if that can be mounted and is sound."""
         if not self._may_mount:
             return False
-        _clear(path)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as undo:
-            os.link(source.path, path, follow_symlinks=False)
-            undo.callback(os.unlink, path)  # or the next fetch would write into the cache
-            stamp = _stamp(file := undo.enter_context(FileIO(path)))
-            is_whole = stamp[0] == wanted.size and not os.path.islink(path)
-            if is_whole and self._is_sound(source.path, file, source.adler32):
-                self._cached[path] = file, stamp
-                undo.pop_all()
-        return path in self._cached
+        with contextlib.suppress(OSError), FileIO(source.path) as file:
+            stamp = _stamp(file)
+            if stamp[0] == wanted.size and self._is_sound(source.path, file, source.adler32):
+                _clear(path)
+                os.symlink(source.path, path)
+                self._cached[source.path] = stamp
+                return True
+        return False
 
     def share_mounts(self) -> None:
         """Let later mounts reach a container that starts after this call, and outlives its task."""
@@ -86,20 +84,21 @@ class InPlace:
         """
         if not self._may_mount:
             return False
-        staged = []
+        links = []
         for wanted, path in zip(inputs, paths, strict=True):
             if os.path.islink(path):
-                staged.append(path)
-                self._take_over(os.readlink(path), wanted.size)
-            elif path not in self._cached and os.stat(path).st_nlink > 1:
-                self._cached[path] = (file := FileIO(path)), _stamp(file)
-        if staged or self._cached:
+                links.append(path)
+                if os.path.dirname(target := os.readlink(path)) != os.path.dirname(folder):
+                    self._take_over(target, wanted.size)
+                elif target not in self._cached:
+                    self._cached[target] = _present_stamp(target)
+        if links:
             self._mounts = ReadOnlyMounts(folder)
             try:
                 with self._heritage.mounting():
-                    self._mounts.add(list(self._cached), staged)
+                    self._mounts.add(links)
             except OSError:
-                self._check_staged()  # a copy that has gone is no fault of this worker's
+                self._check_unchanged()  # a copy that has gone is no fault of this worker's
                 raise
         before, self._buffers_shown = self._buffers_shown, len(self._buffers)
         return self._buffers_shown > before
@@ -109,12 +108,7 @@ class InPlace:
         command has made of it.
         """
         mounts, self._mounts = self._mounts, None
-        self._check_staged()
-        while self._cached:
-            path, (file, stamp) = self._cached.popitem()
-            with file:
-                if _stamp(file) != stamp:
-                    raise NoResult("worker", "a cached input changed on the worker's disk", path)
+        self._check_unchanged()
         if mounts:
             with self._heritage.mounting():
                 mounts.remove()
@@ -136,14 +130,15 @@ class InPlace:
         except OSError as error:
             raise NoResult("input", "input gone", str(error)) from None
 
-    def _check_staged(self) -> None:
-        stamps, self._staged = self._staged, {}
-        for copy, stamp in stamps.items():
-            # A client of a shared file system may answer a bare `stat` from its cache.
-            with contextlib.suppress(OSError), FileIO(copy) as file:
-                if _stamp(file) == stamp:
-                    continue
-            raise NoResult("input", "input gone", f"{copy} was removed or changed during the task")
+    def _check_unchanged(self) -> None:
+        staged, cached, self._staged, self._cached = self._staged, self._cached, {}, {}
+        for copy, stamp in staged.items():
+            if _present_stamp(copy) != stamp:
+                why = f"{copy} was removed or changed during the task"
+                raise NoResult("input", "input gone", why)
+        for path, stamp in cached.items():
+            if _present_stamp(path) != stamp:
+                raise NoResult("worker", "a cached input changed on the worker's disk", path)
 
     def _is_sound(self, path: str, file: FileIO, adler32: int | None) -> bool:
         """Compare the file's sum, unless this shepherd has done so lately and it is unchanged."""
@@ -182,7 +177,13 @@ def _clear(path: str) -> None:
         os.unlink(path)
 
 
+def _present_stamp(path: str) -> Stamp:
+    """Return nothing if the file is gone. A shared file system may answer `stat` from a cache."""
+    with contextlib.suppress(OSError), FileIO(path) as file:
+        return _stamp(file)
+    return ()
+
+
 def _stamp(file: FileIO) -> Stamp:
-    """The time of the inode's last change is left out, since each new link changes it."""
     found = os.fstat(file.fileno())
-    return found.st_size, found.st_ino, found.st_mtime_ns
+    return found.st_size, found.st_ino, found.st_mtime_ns, found.st_ctime_ns

@@ -2,7 +2,7 @@
 
 Each is a read-only bind mount at the input's path, in the shepherd's own mount namespace. What lies
 under a mount is never an empty file: a process outside the namespace, such as Docker's daemon, sees
-the hard link or the symbolic link that the input was before. journal/read-only-inputs.md says why.
+the symbolic link that the input was before. journal/read-only-inputs.md says why.
 """
 
 import os
@@ -14,54 +14,52 @@ from carousel.worker import hiding
 from carousel.worker.removal import remove_tree
 
 ALIAS = "read-only"  # in the worker's scratch: where a shepherd mounts that same folder again
-VIEW = "view"  # in an attempt's folder: what is mounted over `in`
+VIEW = "view"  # in an attempt's folder: what is mounted over the linked inputs' folders
 
 
 class ReadOnlyMounts:
     """One attempt's mounts. Descriptors keep track of them, since a command may rename folders."""
 
     def __init__(self, folder: str) -> None:
-        self._folder, self._has_view = folder, False
+        self._folder = folder
         self._roots: list[int] = []  # of the mounts that `remove` has to detach
 
-    def add(self, hard_links: Sequence[str], symbolic_links: Sequence[str]) -> None:
-        """Mount over these inputs. A symbolic link must lead into a read-only mount.
+    def add(self, links: Sequence[str]) -> None:
+        """Mount over these inputs, and over the copied inputs in their folders. Each link leads
+        into a read-only mount, or to a cached file.
 
         Each source is read-only already, so the mount is too from its first moment. A later remount
         would not reach the copy of the mount that a running container gets.
         """
-        scratch = os.path.dirname(self._folder)
-        alias = _read_only_alias(scratch) if hard_links else ""
-        sources = {path: alias + path.removeprefix(scratch) for path in hard_links}
-        sources |= {path: os.readlink(path) for path in symbolic_links}
-        if symbolic_links:
-            self._cover_with_regular_files()
-        for path, source in sources.items():
-            hiding.bind(source, path)
-            if not self._has_view:
-                self._roots.append(os.open(path, os.O_PATH))
+        for folder in dict.fromkeys(map(os.path.dirname, links)):
+            self._cover(folder)
 
     def remove(self) -> None:
         while self._roots:
             hiding.detach(f"/proc/self/fd/{self._roots[-1]}")
             os.close(self._roots.pop())
-        if self._has_view:
-            remove_tree(f"{self._folder}/{VIEW}")
+        remove_tree(f"{self._folder}/{VIEW}")
 
-    def _cover_with_regular_files(self) -> None:
+    def _cover(self, folder: str) -> None:
         """A folder lists a mount point with the type of what lies under it, so a link won't do."""
-        inputs, view = f"{self._folder}/in", f"{self._folder}/{VIEW}"
-        shutil.copytree(inputs, view, copy_function=_link_or_make_empty)
-        hiding.bind(view, inputs)
-        self._has_view = True
-        self._roots.append(os.open(inputs, os.O_PATH))
+        view, sources = f"{self._folder}/{VIEW}/{len(self._roots)}", {}
 
+        def make_mount_point(path: str, in_view: str) -> None:
+            sources[path] = self._read_only_source(path)
+            Path(in_view).touch()
 
-def _link_or_make_empty(source: str, target: str) -> None:
-    if os.path.islink(source):
-        Path(target).touch()
-    else:
-        os.link(source, target)
+        shutil.copytree(folder, view, copy_function=make_mount_point)
+        hiding.bind(view, folder)
+        self._roots.append(os.open(folder, os.O_PATH))
+        for path, source in sources.items():
+            hiding.bind(source, path)
+
+    def _read_only_source(self, path: str) -> str:
+        scratch = os.path.dirname(self._folder)
+        file = os.readlink(path) if os.path.islink(path) else path
+        if not file.startswith(f"{scratch}/"):
+            return file
+        return _read_only_alias(scratch) + file.removeprefix(scratch)
 
 
 def _read_only_alias(scratch: str) -> str:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from carousel.protocol.worker import Attempt, Input
+from carousel.protocol.worker import Input
 from carousel.storage.client import SMALL_BYTES, StorageClient
 from carousel.waits import in_thread
 from carousel.worker import fullness, writeback
@@ -61,10 +61,17 @@ class Staging:
         return plain and wanted.size < WORTH_SHARING_BYTES and not self.cache.has(wanted)
 
     async def stage(
-        self, attempt: Attempt, storage: StorageClient, ask: Ask, in_place: bool
+        self,
+        inputs: list[Input],
+        storage: StorageClient,
+        ask: Ask,
+        in_place: bool,
+        attempt_holds: AsyncExitStack,
     ) -> None:
-        """Return once the inputs are in the attempt's folder, and no other attempt copies them."""
-        inputs = attempt.inputs
+        """Return once the inputs are in the attempt's folder, and no other attempt copies them.
+
+        A cached file that is read in place stays in the cache until `attempt_holds` is closed.
+        """
         # Small ones travel in the client's batches, which need no connection of their own.
         sources = [
             self.source(x, storage, in_place) if x.size > SMALL_BYTES and not x.part else None
@@ -73,13 +80,9 @@ class Staging:
 
         async def hold(place: int) -> None:
             held = self.cache.hold(inputs[place], partial(self._load, inputs[place], storage))
-            if cached := await holds.enter_async_context(held):
-                sources[place] = replace(cached, in_place=is_read_only(inputs[place]))
-
-        def is_read_only(wanted: Input) -> bool:
-            """A task's own file stays writable, however many other campaigns happen to read it."""
-            is_shared = self.cache.is_reread(wanted, attempt.campaign, attempt.task)
-            return wanted.size > COPIED_BYTES and (in_place or is_shared)
+            is_mounted = in_place and inputs[place].size > COPIED_BYTES
+            if cached := await (attempt_holds if is_mounted else holds).enter_async_context(held):
+                sources[place] = replace(cached, in_place=is_mounted)
 
         async def fetch(neighbours: Source | None) -> Source:
             fetched = await ask([neighbours, *sources[1:]] if neighbours else sources)
@@ -89,8 +92,9 @@ class Staging:
 
         async with AsyncExitStack() as holds:
             linked = {n for n, source in enumerate(sources) if source and source.in_place}
-            hot = [n for n, x in enumerate(inputs) if x.shared or self.cache.has(x)]
-            await for_each([n for n in hot if n not in linked], hold)
+            cached = {n for n, x in enumerate(inputs) if self.cache.has(x)}
+            shared = {n for n, x in enumerate(inputs) if x.shared}
+            await for_each(sorted(cached | (shared - linked)), hold)
             if inputs[0].part or 0 in linked or (sources[0] and sources[0].path):
                 await fetch(None)
             else:
