@@ -62,3 +62,14 @@ In the last run, commits resumed 1.8 s after the limit was raised. All 300 tasks
 A node that cannot save a new share of the cap still only logs that, as on a full disk.
 
 The tests are in `tests/storage/test_descriptors.py`.
+
+## What a model tester tried
+
+Six runs took descriptors from up to three of four nodes at random, for seconds or for milliseconds. Each had 500 recalls, 1,000 commits, a step, a delivery, and the repair after a destroyed node.
+No node ended and no task failed. Every output and delivered file was right, and each audit was clean.
+
+In two runs a node logged one output as missing. In the run that was kept, no node had that attempt at the end, so it had not won.
+A test then showed one way to that line: a node unlinks an output that the leader has given up, cannot fsync the folder, and keeps the row. The removal now waits for a descriptor. That this was the cause in those runs is not proved.
+
+1,500 played pilots asked each of two nodes every 3 s or so, over TLS, while a campaign committed 400 tasks with no failure and no alarm.
+The nodes closed the connection under about 10% of those pilots' requests. One overloaded process played them all, and may have been too slow to close idle channels when asked. That was not checked with real pilots, which retry.

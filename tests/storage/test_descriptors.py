@@ -273,3 +273,16 @@ def test_a_renewed_secret_is_taken_up_once_there_is_a_descriptor(tmp_path, monke
     files.write_atomic(path, b"renewed")
     lacking(monkeypatch, type(path), "read_bytes", times=1)
     assert [current(now=True), current(now=True)] == [b"old", b"renewed"]
+
+
+async def test_an_output_that_is_collected_with_no_descriptor_is_not_reported_lost(rig, pid):
+    key = m.OutputKey(0, 1, 1)
+    await rig.worker.store(key, "out", LARGE)
+    (path,) = rig.site.data("s1").glob("outputs/large/*/1")
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, LIMIT))
+    rig.send(m.CollectOutputs([key]))
+    await until(lambda: not path.exists())
+    await rig.barrier()
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (LIMIT, LIMIT))
+    checked = await rig.ask(lambda token: m.CheckOutputs(token, [key], deep=True))
+    assert checked.missing == [1] and not rig.leader.of(m.OutputsLost)

@@ -11,6 +11,7 @@ from functools import partial
 from typing import Any
 
 from carousel.errors import CarouselError, NoRoom
+from carousel.net import descriptors
 from carousel.protocol.storage import NAMELESS, OutputKey
 from carousel.storage.output_index import Layout, OutputIndex
 from carousel.threads import Threads
@@ -61,7 +62,7 @@ class Collector:
         attempts, large = await self._write(lambda shelf: shelf.matching(keys))
         if large:
             run = asyncio.get_running_loop().run_in_executor
-            stuck = await run(self._thread, self._layout.free, large)
+            stuck = await descriptors.patiently(lambda: run(self._thread, self._layout.free, large))
             attempts = [attempt for attempt in attempts if attempt not in stuck]
         try:
             if attempts:

@@ -23,6 +23,7 @@ import msgspec
 
 from carousel import files, streams
 from carousel.errors import CarouselError, Conflict
+from carousel.net import descriptors
 from carousel.protocol.storage import NAMELESS, ROW_BYTES, OutputKey
 from carousel.storage import disk, filing
 
@@ -200,7 +201,9 @@ class Layout:
             return False
 
     def free(self, attempts: Sequence[int]) -> set[int]:
-        """Unlink these files durably, and return those that stay."""
+        """Unlink these files durably, and return those that stay. Raises OSError only for want of a
+        descriptor, and may then have unlinked some.
+        """
         stuck, by_folder = set(), dict[Path, list[int]]()
         for attempt in attempts:
             by_folder.setdefault(self.file(attempt).parent, []).append(attempt)
@@ -214,6 +217,8 @@ class Layout:
             try:
                 files.sync(folder)
             except OSError as error:
+                if descriptors.are_lacking(error):
+                    raise
                 stuck.update(() if isinstance(error, FileNotFoundError) else its)
         return stuck
 
