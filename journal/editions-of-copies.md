@@ -34,3 +34,9 @@ An old copy counts if that edition is in the catalog's history. So an upgrade ke
 - My first shortcut skipped the comparison for any copy that was on the books. A copy that was arriving during the restore is on the books as one to delete, and was then adopted under its old file. Only ordered copies are skipped now.
 - I forgot the third way in: the reads that the tape service still has on order. A test of shares showed it by chance. Reads from before a restore are now taken back.
 - The test of random histories failed for one seed, and I suspected the design. The test took a copy's content from the time of its arrival, and a read can outlive a restore. It now goes by the time of the order, and checks both directions.
+
+## What a model tester tried
+
+It found nothing. On real processes, 36 staged files of 1 kB to 1.5 MB went through two corrections, additions, and restores of three backups, backwards and forwards. Ids were given to other files of the same sizes.
+Each restore deleted exactly the copies of entries that it had forgotten. With a node away, some more files were read again.
+An upgrade from 0.5.0 after a correction kept 36 of 36 copies. Every output had the bytes that its entry meant, and the audit was clean.
