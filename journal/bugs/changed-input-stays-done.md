@@ -31,3 +31,13 @@ An alarm that only a redo can end would stay for ever where the change is harmle
 Corrections from before this release have no mark, and raise no alarm. `outdated` still lists their outputs.
 
 **Tests.** `tests/cli/test_inventory_changed_files.py`: a grown file with a step, a restart and a redo; a commit after the scan; a changed shared file that is accepted.
+
+## What a model tester found
+
+It changed inputs under nine campaigns: plain, open and intermediate ones, and steps with `group_by`, `with_raw` and `shared` files.
+The alarm, `status`, `wait` and the list agreed after a scan, a failover, a correction, redos and two restores. Hooks were told, and only an owner could accept. No outdated output went unreported.
+
+- A marked campaign also counted the outputs of retired files. No redo could end that alarm. They now count only if the file had changed before it was retired, and such a file stays among the differing ones.
+- An owner's `--accept` with no name stopped at the first campaign of another owner. It now goes on, and reports the refusal at the end.
+- After `--accept`, a second change to the same file raises no alarm until the entry is corrected. The manual now says so.
+- The owner of a step cannot accept its outputs if the parent is another owner's. That is unchanged.

@@ -105,3 +105,32 @@ def test_an_owner_may_accept_outputs_of_a_shared_file_that_changed(carousel):
     assert "carousel inventory outdated frames --accept" in said
     carousel("inventory", "outdated", "--accept")
     carousel("wait", "frames", "darkened")
+
+
+def test_outputs_of_a_retired_file_count_only_if_the_file_had_changed(carousel):
+    write(carousel, gone_0="unchanged", gone_1="half", gone_2="half")
+    carousel("submit", carousel.campaign("gone", CAT, {"datasets": ["gone"]}), "--wait")
+    carousel("inventory", "retire", "/gone/0", "--yes")
+    write(carousel, gone_1="half and half")
+    carousel("inventory", "correct", "cluster/differing.parquet", "--yes")
+    assert "1 outdated" in carousel("wait", "gone", status=7)
+    carousel("redo", "gone", "--task", 1, "--name", "gone-2", "--yes")
+    carousel("wait", "gone")
+    assert not alarmed(carousel, "gone")
+
+    write(carousel, gone_2="half and half")
+    carousel("inventory", "correct", "cluster/differing.parquet", "--yes")
+    carousel("inventory", "retire", "/gone/2", "--yes")
+    write(carousel)
+    assert "1 outdated" in carousel("wait", "gone", status=7)
+
+
+def test_an_owner_who_names_no_campaign_accepts_their_own_and_is_refused_the_others(carousel):
+    write(carousel, both_0="half")
+    carousel("token", "create", "calib", "--role", "owner", "--to", "calib")
+    carousel("submit", carousel.campaign("others", CAT, {"datasets": ["both"]}), "--wait")
+    own = carousel.campaign("own", CAT, {"datasets": ["both"]})
+    carousel("submit", own, "--wait", "--cluster", "calib")
+    write(carousel, both_0="half and half")
+    carousel("inventory", "outdated", "--accept", "--cluster", "calib", status=5)
+    assert alarmed(carousel, "others", "own") == {"others"}

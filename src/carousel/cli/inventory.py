@@ -12,10 +12,11 @@ import typer
 from carousel import files, units
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, DryRunOption, JsonOption, YesOption
-from carousel.errors import BadInput
+from carousel.errors import BadInput, CarouselError, Conflict, Forbidden
 from carousel.protocol.tape import MAIN
 
 if TYPE_CHECKING:
+    from carousel.client import Client
     from carousel.protocol.api import Scanned
     from carousel.protocol.commands import Outcome
 
@@ -263,18 +264,14 @@ def outdated(
     as_json: JsonOption = False,
 ) -> None:
     """List the outputs that were made from a file before it changed or was retired."""
-    from carousel.protocol.commands import ChangeCampaign
-
     if tasks_to and not campaign:
         raise BadInput("--tasks-to needs a campaign's name")
     with common.connect(cluster) as client:
         every = [] if campaign else client.campaigns()
         names = [campaign] if campaign else [row.name for row in every if not row.redoes]
         found = {name: table for name in names if len(table := client.outdated(name))}
-        for name in found if accept else ():  # a parent comes before its steps
-            common.warn(
-                client.command(ChangeCampaign(campaign=name, verb="accept_outdated")).message
-            )
+        if accept:
+            _accept_outdated(client, list(found))
     lines = []
     for name, table in found.items():
         rows = [row.values() for row in table.slice(0, SHOWN_ROWS).to_pylist()]
@@ -295,6 +292,21 @@ def outdated(
         )
     answer = {name: table.to_pylist() for name, table in found.items()} if as_json else None
     common.emit(answer, as_json, "\n".join(lines) or "No output came from an old content.")
+
+
+def _accept_outdated(client: "Client", names: list[str]) -> None:
+    """Accept for each campaign that allows it, and then raise the first refusal."""
+    from carousel.protocol.commands import ChangeCampaign
+
+    refusals: list[CarouselError] = []
+    for name in names:  # a parent comes before its steps
+        try:
+            outcome = client.command(ChangeCampaign(campaign=name, verb="accept_outdated"))
+            common.warn(outcome.message)
+        except (Conflict, Forbidden) as refusal:
+            refusals.append(refusal)
+    if refusals:
+        raise refusals[0]
 
 
 def register(app: typer.Typer) -> None:

@@ -63,8 +63,11 @@ class Corrections:
             context.set_tasks(campaign.id, tasks, state, reason, cause)
         for step in self._steps_sharing(batch):
             cascade.void_attempts(context, step, np.arange(step.versions.count), reason)
+        retired = np.asarray(batch.ids)[: None if batch.retired else 0]
+        reported = self._outdated.reported_among(retired, [it.campaign for it in readers])
         context.catalog.attach(blob, batch)
         context.record(r.FilesCorrected(context.now, blob, context.next_id))
+        self._outdated.note_scan(reported, reported[:0])  # retiring a changed file ends no alarm
         for reader in readers:
             if reader.committed and not batch.retired:
                 self._outdated.mark(reader.campaign)

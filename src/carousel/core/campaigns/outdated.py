@@ -5,7 +5,7 @@ checksum. The catalog marks each root that has committed a task on such a file. 
 and their steps are counted, so a site with no changed file pays nothing.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import islice
 from typing import NamedTuple
 
@@ -81,6 +81,13 @@ def outdated_through(catalog: Catalog, step: Campaign, keys: Ids, files: Ids) ->
     return _distinct(keys[valid], files[valid])
 
 
+def changed_keys(catalog: Catalog, campaign: Campaign) -> Ids:
+    """Return the outdated keys, without those whose files have only been retired."""
+    keys, files = outdated_by_key(catalog, campaign)
+    only_retired = np.setdiff1d(catalog.files.retired, r.unpack(catalog.site.differing))
+    return np.unique(keys[~np.isin(files, only_retired)])
+
+
 def _distinct(tasks: Ids, files: Ids) -> Pairs:
     tasks, files = np.divmod(np.unique(tasks.astype(np.int64) << 32 | files), 1 << 32)
     return tasks.astype(np.int32), files.astype(np.int32)
@@ -138,6 +145,7 @@ class OutdatedOutputs:
         """Record which known files a scan found changed, or not. Return True if that is news."""
         known = r.unpack(self._catalog.site.differing)
         differing, matching = np.setdiff1d(differing, known), np.intersect1d(matching, known)
+        matching = np.setdiff1d(matching, self._catalog.files.retired)
         if is_news := bool(len(differing) or len(matching)):
             now = self._context.now
             self._context.record(r.FilesScanned(now, r.pack(differing), r.pack(matching)))
@@ -145,6 +153,12 @@ class OutdatedOutputs:
                 if (campaign.state[tasks] == TaskState.COMMITTED).any():
                     self.mark(campaign)
         return is_news
+
+    def reported_among(self, files: Ids, readers: Iterable[Campaign]) -> Ids:
+        """Return those of the files for which outputs of these campaigns are reported."""
+        marked = self._catalog.site.outdated_roots if len(files) else {}
+        found = [outdated(self._catalog, it)[1] for it in readers if head_of(it).id in marked]
+        return np.intersect1d(files, np.concatenate([files[:0], *found]))
 
     def mark(self, reader: Campaign) -> None:
         """Record that this campaign has committed a task on a file that has changed."""
@@ -191,7 +205,7 @@ class OutdatedOutputs:
         if not known or (
             known.version != version and not (is_running and now < known.at + RECOUNT_S)
         ):
-            keys = np.unique(outdated_by_key(self._catalog, campaign)[0])
+            keys = changed_keys(self._catalog, campaign)
             known = self._counts[campaign.id] = _Count(len(keys), version, now)
         return known.outputs
 
@@ -212,5 +226,5 @@ class OutdatedOutputs:
         catalog = self._catalog
         if number in catalog.site.outdated_roots:
             root = catalog.campaigns[number]
-            if not any(len(outdated_by_key(catalog, it)[0]) for it in (root, *_made_from(root))):
+            if not any(len(changed_keys(catalog, it)) for it in (root, *_made_from(root))):
                 self._context.record(r.OutdatedMarked(self._context.now, number, False))

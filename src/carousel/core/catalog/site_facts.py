@@ -53,7 +53,7 @@ class SiteFacts(msgspec.Struct):
     suspicions: dict[int, dict[int, suspicion.Suspicion]] = {}  # by campaign, then by task
     sequels_owed: list[str] = []  # see SequelOwed
     spells: dict[int, suspicion.Spell] = {}  # by campaign, of those whose tasks all fail
-    differing: bytes = b""  # rising ids of the files that the last scan found changed
+    differing: bytes = b""  # rising ids of files that a scan found changed, or that were retired so
     outdated_roots: dict[int, None] = {}  # see OutdatedMarked; the latest last
 
     def note_scan(self, record: r.FilesScanned) -> None:
