@@ -1140,3 +1140,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [late-removal-takes-last-version](late-removal-takes-last-version.md) | A removal that landed late took a task's last version |
 | [in-place-archives-a-link](in-place-archives-a-link.md) | With `in_place`, `tar` committed a link in place of its input |
 | [groups-gave-wrong-results](groups-gave-wrong-results.md) | Datasets, groups, inputs and patterns gave wrong results with exit 0 |
+| [shared-input-writable-once](shared-input-writable-once.md) | A shared input was writable only for a worker's first task |
