@@ -33,7 +33,8 @@ EARLY, EARLY_ALONE = 1 / 16, 0.4  # of the cap: the limit of pins for early read
 FITS = 3 / 4  # a production,
 CEILING = 0.92  # a request,
 TOP = 0.98  # and a request of a higher priority
-PINNED = 1 / 2  # of the cap: how far requests of no higher priority may take the pins
+PINNED = 1 / 2  # of the cap: how far all but the last may take the pins,
+PINNED_ROOMY, ROOMY = 2 / 3, 1 / 5  # and how far while so much of the cap is free
 LEAST_SHARE, EXCESS = 1 / 16, 4  # what a group's requests hold beyond its share counts this often
 
 
@@ -129,8 +130,9 @@ class Room(State):
                 share = max(self.share_of(c.group), LEAST_SHARE)
                 left += EXCESS * max(0, c.group.lent - share * self.cap)
                 ceiling = TOP if self.weight(c) > self.weight(other) else CEILING
-            if other in self.linked and self.pinned + left > PINNED * self.cap and ceiling < TOP:
-                return False
+        most = PINNED_ROOMY if self.cap - self.booked > ROOMY * self.cap else PINNED
+        if ceiling < TOP and other in self.linked and self.pinned + left > most * self.cap:
+            return False
         return self.pinned + self.backlog + left <= ceiling * self.cap
 
     def holds_up(self, other: Campaign, c: Campaign, welcome: dict[Campaign, bool]) -> bool:
