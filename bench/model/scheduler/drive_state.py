@@ -13,10 +13,9 @@ if TYPE_CHECKING:
 class Standing(IntEnum):
     """Which groups get drives first."""
 
-    LIGHT = 0
-    IN_ARREARS = 1  # heavy, and kept from its share for too long
-    BEYOND = 2  # light, and beyond its share while another group is in arrears
-    HEAVY = 3
+    IN_ARREARS = 0  # it holds fewer drives than are kept for it
+    LIGHT = 1
+    HEAVY = 2
 
 
 class Claim(IntEnum):
@@ -33,7 +32,8 @@ class GroupTurns:
     drives: int = 0
     quick_drives: int = 0  # of those, the drives of its quick campaigns
     use: float = 0  # its part of the drives over the last day
-    arrears_s: float = 0
+    arrears_s: float = 0  # of all drives: how far the others have kept it from its share
+    kept: int = 0  # the drives that are kept for it, until its arrears have halved
     need_s: float = 0  # the sum over its campaigns
     standing: tuple[Standing, float] = Standing.LIGHT, 0  # and a heavy group's use over its share
 
@@ -54,6 +54,7 @@ class CampaignTurns:
     critical: bool = False  # its slots may set the site's end
     pressed: bool = False  # its deadline is near
     starving: bool = False  # it is critical or pressed, and has fewer drives than it can use
+    served_at: float = -math.inf  # when its last turn began
     ticket: int = 0  # its valid entry in the queue for drives, or 0
     nap_s: float = 0
     wake_at: float = math.inf

@@ -47,7 +47,8 @@ class Routes(State):
         if (owner := visit.turn.owner) is c:
             return False
         stays = visit.drive >= 0 and not (visit.leaving or visit.cut)
-        if stays and (visit.parked or (self.is_quick(c) and self.may_cut(c, owner))):
+        takes = visit.has_read and self.is_quick(c) and self.may_cut(c, owner)
+        if stays and (visit.parked or takes):
             return True
         if self.is_quick(c) and len(self.waiters[cartridge]) < TRIES**2:
             self.waiters[cartridge][c] = None
@@ -157,7 +158,7 @@ class Routes(State):
         for c in sorted(others, key=lambda c: (c.group.standing, c.patience))[: 2 * TRIES]:
             tasks, owed, quick = self.stop_at(c, cartridge), cartridge in c.owed, self.is_quick(c)
             yields = not stay or (rival and not owed and self.goes_before(rival, c))
-            if yields and (not quick or c.group.standing[0] >= Standing.BEYOND):
+            if yields and (not quick or c.group.standing[0] == Standing.HEAVY):
                 continue
             if tasks:
                 found = self.begin(c, cartridge, tasks) if quick else self.sweep_on(c, visit)

@@ -49,7 +49,11 @@ class Turns(State):
         pace = self.pace(c)
         wait_s = self.set_patience(c, pace)
         claim, quick = self.claim(c, pace), self.is_quick(c)
-        if c.critical or (c.backlog and claim > (Claim.CUTS if quick else Claim.WAITS)):
+        if (
+            c.critical
+            or c.pressed
+            or (c.backlog and claim > (Claim.CUTS if quick else Claim.WAITS))
+        ):
             self.nap(c, TICK_S)  # its claim changes as its backlog runs down
         if not (c.seen_s or c.opened or c.drives):  # it may prove to be critical
             latest = min(latest, self.now + SOON_S)
@@ -62,9 +66,9 @@ class Turns(State):
 
     def set_patience(self, c: Campaign, pace: float) -> float:
         """Returns how long the campaign waits for a drive: its patience, or its slack if less."""
-        own_s, all_s = c.need_s, CRITICAL * self.unread / self.rate / self.drives
-        slack_s = math.inf
+        own_s, slack_s = c.need_s, math.inf
         if c.unread and pace < self.rate * self.drives:
+            all_s = CRITICAL * max(self.unread / self.rate / self.drives, c.need_s)
             own_s = max(own_s, c.unread / pace + STRAGGLER * c.seen_s / c.seen)
             slack_s = max(all_s - own_s, SOON_S * min(1, all_s / own_s) ** 2)
         left_s = self.options[c.terms.name].get("deadline_s", math.inf) - self.now
@@ -77,7 +81,7 @@ class Turns(State):
 
     def claim(self, c: Campaign, pace: float) -> Claim:
         supply, stalled = c.drives * self.rate * c.density + c.backlog / SOON_S, self.is_stalled(c)
-        short = supply < STARVING * pace and not stalled
+        short = supply < STARVING * pace and not stalled and self.now >= c.served_at + TICK_S
         c.starving = (c.critical or c.pressed) and short and not self.is_quick(c)
         if supply > SATED * pace / self.availability(c) or (c.backlog and stalled):
             return Claim.SATED
@@ -117,6 +121,8 @@ class Turns(State):
 
     def may_cut(self, c: Campaign, other: Campaign) -> bool:
         """Returns whether the campaign may take the other's drive."""
+        if c.group is not other.group and other.group.drives <= other.group.kept:
+            return False
         mine, its = c.group.standing[0], other.group.standing[0]
         if mine != its:
             return mine < its and not self.outranks(other, c)
@@ -159,7 +165,7 @@ class Turns(State):
     def count_turn(self, turn: Turn, sign: int) -> None:
         c = turn.owner
         if sign > 0:
-            turn.quick = self.is_quick(c)
+            turn.quick, c.served_at = self.is_quick(c), self.now
         c.drives, c.nap_s = c.drives + sign, 0
         c.group.drives += sign
         c.group.quick_drives += sign * turn.quick
