@@ -6,7 +6,7 @@ Found by a model tester, on a real XRootD with `latest -> run43`.
 
 **First fix, since replaced.** Every file that has changed since ten minutes before the scan is asked about too. Names with one number and other facts are asked again: if any has changed, they are one file.
 
-**Tests.** `test_a_file_that_grows_after_the_listings_is_taken_once`, and `test_unlike_files_of_two_servers_with_one_inode_number_are_both_taken`, in tests/tape/test_xrootd.py.
+**Tests.** `test_a_file_whose_mode_changes_between_its_names_is_taken_once`, and `test_unlike_files_of_two_servers_with_one_inode_number_are_both_taken`, in tests/tape/test_xrootd.py.
 
 **Cost.** Such fresh files need `server` to answer. If it does not, they are left to a later scan, and `scan` exits with 1.
 
@@ -30,3 +30,19 @@ To list one folder at a time, in a fixed order, would also do with two. That giv
 
 **Cost.** A scan of XRootD lists twice, or three times at a site that is being written, and keeps each listing under `TMPDIR`. A file that is being written waits for a later scan; before, it was added with a size that was soon wrong.
 In return, a fresh file that looks like no other no longer needs `server` to answer.
+
+## What a model tester found in that fix
+
+All four were shown with `carousel inventory scan` at real servers.
+
+| fault | cause | fix |
+| --- | --- | --- |
+| `latest/chunk0` was added beside `run1/chunk0`, with exit 0 | `latest` moved to the next run after the last listing. The next run has the same names, so the two inodes differed | Inodes are asked for between listings, never after the last. A link that has moved by then is not steady |
+| 10 of 12 scans of a site that was being written exited with 1 | `server` no longer knew names that had been renamed, or that lay behind the moved link | Only a steady name counts as a doubt |
+| At a manager whose two data servers hold different files, a scan added 0 of 20 files, with exit 0. 0.5.0 added 10 | The manager sends each listing to the next server, so no name is steady | A name that the last listing lacks, and that `server` describes, gets its own reason and exit 1 |
+| An outage of 6 s as the second listing began ended the whole scan | Each listing began with the short patience that is meant for a wrong address | Only the first listing does |
+
+For the first fault, a comparison of each `stat` with the listing was rejected. It needs both doors to give one time for a file, and a site where they do not would never get its files added.
+The new order costs no further listing. If the first two listings differ, only the groups of names that differ are asked about again.
+
+**Still open.** A manager that picks the same data server for each listing of a folder hides the other servers' files, as it did in 0.5.0. The cure is to list every data server.

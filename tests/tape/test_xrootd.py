@@ -500,13 +500,64 @@ async def test_a_file_that_grows_during_a_scan_waits_for_a_later_scan(
 
 
 @through_a_link
-async def test_a_file_that_grows_after_the_listings_is_taken_once(
+async def test_a_file_that_grows_while_inodes_are_compared_waits_for_a_later_scan(
     site, port, monkeypatch, link, target
 ):
     at_each(monkeypatch, "inodes", lambda: grow(site))
     monkeypatch.setattr(XrootdAdapter, "listing", Door.listing)  # it asks for no folder's inode
     found, skipped, doubts = await scanned(site, port, ["run1/a"], {link: target})
-    assert (found, len(skipped), doubts) == (["run1/a"], 1, 0)
+    assert (found, len(skipped), doubts) == ([], 2, 0)
+
+
+@pytest.mark.parametrize("next_run_has_it", [True, False])
+async def test_a_link_that_moves_before_inodes_are_compared_adds_nothing_and_raises_no_doubt(
+    site, port, monkeypatch, next_run_has_it
+):
+    async def inodes(self, paths, ask=XrootdAdapter.inodes):
+        if not (run := site / "disk/raw/run2").exists():
+            run.mkdir()
+            (run / ("a" if next_run_has_it else "b")).write_text("54321")
+            (site / "disk/raw/latest").unlink()
+            (site / "disk/raw/latest").symlink_to("run2")
+        return await ask(self, paths)
+
+    monkeypatch.setattr(XrootdAdapter, "inodes", inodes)
+    monkeypatch.setattr(XrootdAdapter, "listing", Door.listing)  # it asks for no folder's inode
+    found, _, doubts = await scanned(site, port, ["run1/a"], {"latest": "run1"})
+    assert (found, doubts) == (["run1/a"], 0)
+
+
+async def test_a_file_whose_mode_changes_between_its_names_is_taken_once(site, port, monkeypatch):
+    async def inodes(_, paths):
+        return {it: xrootd.Inode(7, (5, 1, min(next(changed_s), 1)), False) for it in paths}
+
+    changed_s = itertools.count()
+    monkeypatch.setattr(XrootdAdapter, "inodes", inodes)
+    assert await scanned(site, port, ["a"], {"latest": "a"}) == (["a"], ["latest"], 0)
+
+
+async def test_a_redirector_that_lists_its_servers_in_turn_fails_the_scan(site, port, monkeypatch):
+    async def listing(self, path, rest, ask=XrootdAdapter.listing):
+        shown = next(servers)
+        async for page in ask(self, path, rest):
+            yield page._replace(files=[it for it in page.files if it.name in shown])
+
+    servers = itertools.cycle([("a", "both"), ("b", "both")])
+    monkeypatch.setattr(XrootdAdapter, "listing", listing)
+    assert await scanned(site, port, ["a", "b", "both"]) == (["both"], ["a", "b"], 1)
+
+
+async def test_a_short_outage_as_the_second_listing_begins_is_waited_out(site, port, monkeypatch):
+    async def listing(self, path, rest, ask=XrootdAdapter.listing):
+        if 0 < next(tries) < scan.TRIES:
+            raise ReplyLost("it is restarting")
+        async for page in ask(self, path, rest):
+            yield page
+
+    tries = itertools.count()
+    monkeypatch.setattr(scan, "PAUSES", Backoff(0, 0))
+    monkeypatch.setattr(XrootdAdapter, "listing", listing)
+    assert await scanned(site, port, ["a"]) == (["a"], [], 0)
 
 
 async def test_unlike_files_of_two_servers_with_one_inode_number_are_both_taken(

@@ -4,6 +4,8 @@ A name is steady if every listing shows it with the same size and time. Its file
 between the first listing and the last. So a listing in between shows all the file's names with that
 size and time, and those names are compared by their inodes. If the first two listings are equal,
 every name is steady, and no third is needed.
+
+Inodes are asked for only between two listings, so that a link that has moved by then is not steady.
 """
 
 import asyncio
@@ -16,7 +18,13 @@ from carousel.tape.aliases import Aliases
 from carousel.tape.xrootd import XrootdAdapter
 
 CHANGED = "it arrived, changed or went out of sight during the scan. A later scan can add it"
+NOT_ALWAYS_LISTED = (
+    "the site has it, but does not always list it. A redirector lists the files of only one data "
+    "server at a time: put such files in a table"
+)
 _FACTS = ["size", "modified"]
+_STEADY = pl.col("steady")
+_LOOKS_ALIKE = (pl.len().over(_FACTS) > 1) | (pl.col("size") == 0)
 
 
 class Listings:
@@ -26,22 +34,37 @@ class Listings:
         """The listings are read in parts, which begin at these times of modification."""
         self._listings, self._bounds_s = [first], [-(2**63), *bounds_s[1:], 2**63 - 1]
         self.left_out: dict[str, str] = {}  # by name, the reason
-        self.doubtful_folders = 0  # they have a file that is left out under every name
+        self.doubtful_folders = 0  # they have a file that a later scan may leave out too
 
     async def judge(
         self, list_again: Callable[[], Awaitable[pl.LazyFrame]], site: XrootdAdapter
     ) -> None:
         """Fill `left_out` with the names that are not steady, may be links, or are special."""
+        aliases = Aliases(site)
+        await self._compare(aliases, _LOOKS_ALIKE)
         self._listings.append(await list_again())
-        if not await asyncio.to_thread(all, (part["steady"].all() for part in self._parts())):
+        if changed := await asyncio.to_thread(self._changed):
+            await self._compare(aliases, _STEADY.any().over(_FACTS) & ~_STEADY.all().over(_FACTS))
             self._listings.append(await list_again())
-        aliases, parts = Aliases(site, self.left_out.__setitem__), self._parts()
-        looks_alike = (pl.len().over(_FACTS) > 1) | (pl.col("size") == 0)
+            changed = await asyncio.to_thread(self._changed)
+        hidden = await aliases.present(await asyncio.to_thread(self._not_in_last, changed))
+        self.left_out = aliases.left_out | dict.fromkeys(changed, CHANGED)
+        self.left_out |= dict.fromkeys(hidden, NOT_ALWAYS_LISTED)
+        doubtful = aliases.doubtful.difference(changed).union(hidden)
+        self.doubtful_folders = len({name.rpartition("/")[0] for name in doubtful})
+
+    async def _compare(self, aliases: Aliases, is_suspect: pl.Expr) -> None:
+        parts = self._parts()
         while (part := await asyncio.to_thread(next, parts, None)) is not None:
-            suspects = part.filter(looks_alike & pl.col("steady").any().over(_FACTS))
-            await aliases.sort_out(suspects["file"].sort().to_list())
-            self.left_out |= dict.fromkeys(part.filter(~pl.col("steady"))["file"].sort(), CHANGED)
-        self.doubtful_folders = len(aliases.doubtful)
+            await aliases.sort_out(part.filter(is_suspect)["file"].unique().sort().to_list())
+
+    def _changed(self) -> list[str]:
+        return sorted({name for part in self._parts() for name in part.filter(~_STEADY)["file"]})
+
+    def _not_in_last(self, names: list[str]) -> list[str]:
+        wanted = pl.LazyFrame({"file": names}, {"file": pl.String})
+        found = self._listings[-1].join(wanted, "file", "semi").collect(engine="streaming")
+        return sorted(set(names).difference(found["file"]))
 
     def _parts(self) -> Iterator[pl.DataFrame]:
         """Give a row for each size and time of a name, which says whether all listings have it."""

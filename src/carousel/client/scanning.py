@@ -99,19 +99,19 @@ async def run(
     if not to:  # a listing may take hours, so first see that the cluster would take it
         await offer(inventory.SCHEMA.empty_table())
 
-    async def list_once() -> tuple[Haul, scan.Walk]:
+    async def list_once(again: bool) -> tuple[Haul, scan.Walk]:
         def take(files: list[Entry]) -> None:
             haul.add(files)
             if progress:
                 progress(haul.files)
 
-        haul, walk = Haul(Path(tempfile.mkdtemp(dir=scratch)), label), scan.Walk(take, skip)
+        haul, walk = Haul(Path(tempfile.mkdtemp(dir=scratch)), label), scan.Walk(take, skip, again)
         await walk.run(start, site.folder)
         done.unlisted_folders = max(done.unlisted_folders, walk.unlisted)
         return haul, walk
 
     async def list_again() -> pl.LazyFrame:
-        return (await list_once())[0].rows()
+        return (await list_once(again=True))[0].rows()
 
     def skip(name: str, why: str) -> None:
         skipped.add(name)
@@ -121,7 +121,7 @@ async def run(
 
     with tempfile.TemporaryDirectory(prefix="carousel-") as scratch:
         label = _by_folder(start.top) if dataset is None else pl.lit(dataset)
-        haul, walk = await list_once()
+        haul, walk = await list_once(again=False)
         done.listed = walk.files
         if isinstance(start.config, XrootdConfig):
             listings = Listings(haul.rows(), haul.bounds_s())

@@ -7,7 +7,7 @@ file, but not which is the link.
 import asyncio
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 from carousel.tape import scan
 from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
@@ -20,20 +20,29 @@ _STEM = re.compile("/([^/.]+)")
 
 
 class Aliases:
-    def __init__(self, site: XrootdAdapter, skip: Callable[[str, str], None]) -> None:
-        """`skip` gets each name to leave out, and the reason."""
-        self._site, self._skip = site, skip
+    def __init__(self, site: XrootdAdapter) -> None:
+        self._site = site
         self._failure: Exception | None = None  # after which the site is asked no more
-        self.doubtful: set[str] = set()  # folders with a file that is left out under every name
+        self.left_out: dict[str, str] = {}  # by name, the reason
+        self.doubtful: set[str] = set()  # those names that may be a file's true one
+
+    async def present(self, names: Sequence[str]) -> list[str]:
+        """Return those of these names that the server describes."""
+        return sorted(await self._ask(names))
 
     async def sort_out(self, names: Sequence[str]) -> None:
-        """Skip those of these files that are special, or are others of them."""
+        """Leave out those of these files that are special, or are others of them. This replaces
+        any earlier finding on these names.
+        """
+        self.doubtful.difference_update(names)
+        for name in names:
+            self.left_out.pop(name, None)
         inodes = await self._inodes(names)
         found: dict[Inode, list[str]] = defaultdict(list)
         changing = await self._changing(inodes)
         for name, inode in inodes.items():
             if inode.is_special:
-                self._skip(name, "it is not a plain file")
+                self.left_out[name] = "it is not a plain file"
             elif inode.number:
                 found[inode._replace(facts=()) if inode.number in changing else inode].append(name)
         for same in (sorted(its) for its in found.values() if len(its) > 1):
@@ -44,7 +53,7 @@ class Aliases:
                     why = f"it is also {other}, and the site does not show which is the link"
                     self._doubt(name, f"{why}. List the true name in a table")
                 elif name != steady[0]:
-                    self._skip(name, f"it is another name for {steady[0]}")
+                    self.left_out[name] = f"it is another name for {steady[0]}"
 
     async def _changing(self, inodes: dict[str, Inode]) -> set[int]:
         """Give the numbers whose names differ in size or time since the file is being written.
@@ -79,8 +88,8 @@ class Aliases:
         return found
 
     def _doubt(self, name: str, why: str) -> None:
-        self.doubtful.add(name.rpartition("/")[0])
-        self._skip(name, why)
+        self.doubtful.add(name)
+        self.left_out[name] = why
 
 
 def _moves(name: str, same: Sequence[str]) -> bool:

@@ -138,12 +138,14 @@ class Walk:
     """Lists a few folders at a time. A folder that is tried again may give some files twice."""
 
     def __init__(
-        self, take: Callable[[list[Entry]], None], skip: Callable[[str, str], None]
+        self, take: Callable[[list[Entry]], None], skip: Callable[[str, str], None], again: bool
     ) -> None:
-        """`take` gets files under their names in the inventory, and `skip` a name and a reason."""
+        """`take` gets files under their names in the inventory, and `skip` a name and a reason.
+        `again` says that the site has been listed before.
+        """
         self._take, self._skip = take, skip
         self._waiting: list[str] = []
-        self._answered, self._failed_in_a_row = False, 0
+        self._answered, self._failed_in_a_row = again, 0
         self.files = 0  # found, each counted once
         self.unlisted = 0  # folders that could not be listed to their end
         self.empty = 0  # folders, which is also how some sites show one that they cannot list
