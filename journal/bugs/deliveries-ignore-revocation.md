@@ -12,4 +12,4 @@ The second fault was found by reading, because the new client needed the same ch
 
 **Tests.** `test_a_revoked_server_gets_no_login` and `test_a_node_that_is_logged_in_notices_a_revocation` in tests/storage/xrootd/test_trust.py, and `test_a_long_poll_is_read_whole` in tests/tape/test_xrootd.py.
 
-**Not changed.** A storage node's download from a tape site reads no revocation list. It gets the authorities with its order, and the lists are not among them.
+**Left then, and [since ended](connections-judge-certificates-differently.md).** A storage node's download from a tape site read no revocation list.

@@ -59,14 +59,15 @@ sec.protocol gsi -certdir:{site}/authorities -cert:{site}/host.pem -key:{site}/h
 CHECKSUMS = "xrootd.chksum adler32"
 
 
-def _issue(name, by, extensions, life_s=86_400, prefix=()):
+def issue(name, by, extensions, life_s=86_400, prefix=()):
     key, now = rsa.generate_private_key(65537, 2048), dt.datetime.now(dt.UTC)
     subject = x509.Name([*prefix, x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
     issuer, signer = (by[0].subject, by[1]) if by else (subject, key)
     draft = x509.CertificateBuilder(issuer, subject, key.public_key(), x509.random_serial_number())
     draft = draft.not_valid_before(now - dt.timedelta(hours=1))
     draft = draft.not_valid_after(now + dt.timedelta(seconds=life_s))
-    usage = x509.KeyUsage(True, False, bool(by), False, False, not by, not by, False, False)
+    signs = any(isinstance(it, x509.BasicConstraints) for it, _ in extensions)
+    usage = x509.KeyUsage(True, False, not signs, False, False, signs, signs, False, False)
     for extension in [
         *extensions,
         (usage, True),
@@ -77,7 +78,7 @@ def _issue(name, by, extensions, life_s=86_400, prefix=()):
     return draft.sign(signer, hashes.SHA256()), key
 
 
-def _pem(certificate, key) -> bytes:
+def pem_of(certificate, key) -> bytes:
     plain = serialization.PrivateFormat.TraditionalOpenSSL, serialization.NoEncryption()
     return certificate.public_bytes(PEM) + key.private_bytes(PEM, *plain)
 
@@ -94,8 +95,8 @@ class GridSite(contextlib.ExitStack):
         self.scheme = scheme
         self.folder, self.out = folder, folder / "disk/out"
         self.out.mkdir(parents=True)
-        ca = _issue("Made-up CA", None, [(x509.BasicConstraints(True, None), True)])
-        host = _issue(
+        ca = issue("Made-up CA", None, [(x509.BasicConstraints(True, None), True)])
+        host = issue(
             "localhost",
             ca,
             [
@@ -110,7 +111,7 @@ class GridSite(contextlib.ExitStack):
                 )
             ],
         )
-        self._user, self._key = _issue("helix", ca, []), rsa.generate_private_key(65537, 2048)
+        self._user, self._key = issue("helix", ca, []), rsa.generate_private_key(65537, 2048)
         self._ca, self._host = ca, host[0]
         (folder / "ca.pem").write_bytes(ca[0].public_bytes(PEM))
         hashed = subprocess.check_output(
@@ -118,7 +119,7 @@ class GridSite(contextlib.ExitStack):
         )
         (folder / "authorities").mkdir()
         shutil.copy(folder / "ca.pem", folder / f"authorities/{hashed.strip()}.0")
-        (folder / "host.pem").write_bytes(_pem(*host))
+        (folder / "host.pem").write_bytes(pem_of(*host))
         (folder / "host.pem").chmod(0o600)
         modulus = self._key.public_key().public_numbers().n.to_bytes(256, "big")
         keys = [{"kty": "RSA", "alg": "RS256", "kid": "k", "e": "AQAB", "n": _b64(modulus)}]
@@ -143,8 +144,8 @@ class GridSite(contextlib.ExitStack):
     def renew_proxy(self, life_s: int = 3_600) -> None:
         """Write it as `voms-proxy-init` does: the proxy, its key, and the user's certificate."""
         user = self._user[0]
-        made = _issue("1", self._user, [(PROXY, True)], life_s, list(user.subject))
-        files.write_atomic(self.folder / "proxy", _pem(*made) + user.public_bytes(PEM))
+        made = issue("1", self._user, [(PROXY, True)], life_s, list(user.subject))
+        files.write_atomic(self.folder / "proxy", pem_of(*made) + user.public_bytes(PEM))
         (self.folder / "proxy").chmod(0o600)
 
     def revoke_host(self) -> None:

@@ -20,7 +20,7 @@ from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
-from OpenSSL import SSL
+from OpenSSL import SSL, crypto
 
 from carousel.net import loopback, native, steps
 from carousel.net import proxy as proxies
@@ -73,6 +73,8 @@ class Tls:
     """What one end trusts and shows. Making one raises OSError for a file that is of no use."""
 
     def __init__(self, certificate: Path | None, key: Path | None) -> None:
+        # It is given each server's verified chain, in DER, and raises OSError to refuse the server.
+        self.check_chain: Callable[[list[bytes]], None] | None = None
         self.context = context = SSL.Context(SSL.TLS_METHOD)
         context.set_min_proto_version(SSL.TLS1_2_VERSION)
         # Every body has its length or its checksum, so a cut one is noticed anyway.
@@ -95,15 +97,13 @@ class Tls:
     def client(
         cls, authorities: Path | None, certificate: Path | None = None, key: Path | None = None
     ) -> Self:
-        """`authorities` is a file or a hashed folder. With none, the machine's are trusted."""
+        """`authorities` is a file or a hashed folder. With none, no server is trusted."""
         tls = cls(certificate, key)
         tls.context.set_verify(SSL.VERIFY_PEER)
         with _loading(authorities):
-            if authorities is None:
-                tls.context.set_default_verify_paths()
-            elif authorities.is_dir():
+            if authorities and authorities.is_dir():
                 tls.context.load_verify_locations(None, authorities)
-            else:
+            elif authorities:
                 tls.context.load_verify_locations(authorities)
         return tls
 
@@ -163,6 +163,10 @@ class Line:
                 _insist_on(host, line._tls)
                 line._tls.set_connect_state()
                 line._patiently(line._tls.do_handshake)
+                if tls and tls.check_chain:
+                    chain = line._tls.get_verified_chain() or ()
+                    as_der = functools.partial(crypto.dump_certificate, crypto.FILETYPE_ASN1)
+                    tls.check_chain(list(map(as_der, chain)))
             on_failure.pop_all()
         return line
 
@@ -399,7 +403,9 @@ def _insist_on(host: str, connection: SSL.Connection) -> None:
     except ValueError:
         name = host.encode("idna")
         connection.set_tlsext_host_name(name)
-        _lib.X509_VERIFY_PARAM_set_hostflags(rules, _lib.X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS)
+        # Whether a common name counts by default depends on OpenSSL's version.
+        flags = _lib.X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS | _lib.X509_CHECK_FLAG_NEVER_CHECK_SUBJECT
+        _lib.X509_VERIFY_PARAM_set_hostflags(rules, flags)
         done = _lib.X509_VERIFY_PARAM_set1_host(rules, name, len(name))
     if not done:
         raise Broken(f"no certificate can name the host {host!r}")

@@ -171,9 +171,16 @@ def mutual_ssl(files: TlsFiles) -> ssl.SSLContext:
     return context
 
 
+def with_common_rules(context: ssl.SSLContext) -> ssl.SSLContext:
+    """Have a client's context judge certificates as `line.Tls` does, in any version of Python."""
+    context.verify_flags = ssl.VERIFY_X509_TRUSTED_FIRST
+    context.hostname_checks_common_name = False
+    return context
+
+
 def _trusting(authority: Path) -> ssl.SSLContext:
     try:
-        return ssl.create_default_context(cafile=_present(authority))
+        return with_common_rules(ssl.create_default_context(cafile=_present(authority)))
     except ssl.SSLError as error:
         raise BadInput(f"{authority} is not a PEM certificate: {error}") from None
 

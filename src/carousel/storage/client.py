@@ -115,6 +115,7 @@ class StorageClient:
         self._channels: dict[str, Channel] = {}
         self._redialled: set[str] = set()  # the nodes whose channel replaces one that failed
         self._pull_channels: dict[str, PullChannel] = {}
+        self._tellings: dict[tuple[str, bytes], asyncio.Task[None]] = {}  # by node and trust
         self._nodes: dict[str, Address] = {}
         self._writable: list[str] = []
         self._domains: dict[str, str] = {}  # by node; one that has left the directory stays
@@ -154,6 +155,8 @@ class StorageClient:
     async def close(self) -> None:
         self.lookout.close()
         self._caller.close()
+        for telling in self._tellings.values():
+            telling.cancel()
         channels = [*self._channels.values(), *self._pull_channels.values()]
         for channel in channels:
             channel.close("is no longer wanted")
@@ -186,12 +189,26 @@ class StorageClient:
         async def call() -> wire.Reply:
             with contextlib.suppress(NotFound):
                 return await self._order(read.node, order)
-            await self._ask(read.node, trust)
+            await self._tell_trust(read.node, trust)
             return await self._order(read.node, order)
 
         reply = await _patiently(call, patience_s)
         if reply.broke:
             raise SourceBroke(*reply.broke)
+
+    async def _tell_trust(self, node: str, trust: wire.Trust) -> None:
+        """Send a node a trust that it lacks. The pulls that need it meanwhile share one sending."""
+
+        async def tell() -> None:
+            try:
+                for part in trust.parts():
+                    await self._ask(node, part)
+            finally:
+                del self._tellings[key]
+
+        if (key := (node, trust.digest)) not in self._tellings:
+            self._tellings[key] = asyncio.create_task(tell())
+        await asyncio.shield(self._tellings[key])
 
     async def _order(self, node: str, order: wire.PullCopy) -> wire.Reply:
         channel = self._pull_channels.get(node)

@@ -16,15 +16,15 @@ from collections.abc import Callable, Iterator, Sequence
 from concurrent import futures
 from functools import partial
 from http.client import HTTPException, HTTPMessage, HTTPResponse
-from pathlib import Path, PurePath
+from pathlib import PurePath
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote
 
 from yarl import URL
 
-from carousel import files, streams, waits
+from carousel import streams, waits
 from carousel.config import CommandsConfig, Site
-from carousel.errors import BadInput, CarouselError, Corrupt, NotFound, Unavailable
+from carousel.errors import CarouselError, Corrupt, Unavailable
 from carousel.net import descriptors, steps
 from carousel.net.errands import Errands
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
@@ -34,6 +34,7 @@ from carousel.storage import disk, mounted, ranges, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.entry import Arrival, copy_of
 from carousel.storage.meter import Meter
+from carousel.storage.trusts import Trusts
 from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
@@ -42,7 +43,6 @@ CONNECT_S = 30.0
 SILENCE_S = 300.0  # a busy pool may queue a download for minutes
 KEEP_S = 5.0  # an idle connection is closed after one or two of these
 MAX_REDIRECTS = 10
-MAX_TRUSTS = 8
 MAX_THREADS = 1_024
 DROPPED_S = 5.0  # in which a pull that has begun may yet finish, once nobody waits for it
 CLOSE_POLL_S = 0.01
@@ -187,7 +187,7 @@ class Puller:
         self._roots = [tape.root for tape in tapes if isinstance(tape, CommandsConfig)]
         for threads in (_threads, *map(mounted.threads_of, self._roots)):
             threads.started()
-        self._trusts: dict[bytes, Tls] = {}
+        self.trusts = Trusts()
         self._pulls: set[_Pull] = set()
         self._lock = threading.Lock()  # guards the idle lines, and each pull's line and flags
         self._idle: dict[_Place, list[tuple[float, Line]]] = {}
@@ -206,17 +206,6 @@ class Puller:
             await asyncio.sleep(CLOSE_POLL_S)
         self._hang_up(before_s=float("inf"))
 
-    def trust(self, trust: wire.Trust) -> None:
-        """The keys stay in memory."""
-        with _as_file(trust.authorities) as authorities, _as_file(trust.identity) as identity:
-            try:
-                tls = Tls.client(authorities, identity)
-            except OSError as error:
-                raise BadInput(f"the tape system's certificates are of no use: {error}") from None
-        self._trusts[trust.digest] = tls
-        if len(self._trusts) > MAX_TRUSTS:
-            del self._trusts[next(iter(self._trusts))]
-
     def pull(self, order: wire.PullCopy, asker: object, done: Done) -> None:
         """Begin to fetch a copy. Raises NotFound for an unknown trust, and the buffer's refusal."""
         pull = _Pull(order, asker, done)
@@ -226,14 +215,13 @@ class Puller:
             pull.task.add_done_callback(
                 lambda task: self._end(pull, _stopped() if task.cancelled() else task.exception())
             )
-        elif order.trust not in self._trusts:
-            raise NotFound("the storage node has not been told whom to trust")
-        elif arrival := self._buffer.expect(copy_of(order), partial(self._stop, pull)):
+        else:
+            tls, stop = self.trusts.get(order.trust), partial(self._stop, pull)
+            if not (arrival := self._buffer.expect(copy_of(order), stop)):
+                return done(None)
             pull.arrival = arrival
             pull.split()
-            pull.download = self._loop.create_task(self._begin(pull, self._trusts[order.trust]))
-        else:
-            return done(None)
+            pull.download = self._loop.create_task(self._begin(pull, tls))
         self._pulls.add(pull)
 
     def drop(self, copy: int, asker: object) -> None:
@@ -513,16 +501,6 @@ def _broke_off(order: wire.PullCopy) -> SourceBroke:
 
 def _stopped() -> Unavailable:
     return Unavailable("the storage node has stopped fetching it")
-
-
-@contextlib.contextmanager
-def _as_file(pem: bytes) -> Iterator[Path | None]:
-    if not pem:
-        yield None
-        return
-    with open(files.in_memory("pem"), "wb", buffering=0) as file:
-        file.write(pem)
-        yield Path(f"/proc/self/fd/{file.fileno()}")
 
 
 def _request(url: URL, headers: dict[str, str]) -> bytes:

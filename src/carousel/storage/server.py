@@ -153,8 +153,8 @@ class Server:
             self._puller.pull(request, outbox, partial(self._pulled, number, outbox))
         elif isinstance(request, wire.DropPull):
             self._puller.drop(request.copy, outbox)
-        elif isinstance(request, wire.Trust):
-            self._puller.trust(request)
+        elif isinstance(request, wire.PutTrust):
+            self._puller.trusts.put(request)
             stored(None)
         elif isinstance(request, wire.Probe):
             self._probes.after_a_write(partial(self._probed, number, outbox))

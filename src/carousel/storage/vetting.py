@@ -16,7 +16,7 @@ _READ_OUTPUTS = (wire.GetOutput, wire.CheckOutput)
 _READ_ALL = (wire.GetCopy, wire.CheckCopy, *_READ_OUTPUTS)
 # The tape service and other storage nodes share the role `node`.
 MAY_ASK: dict[Role, tuple[type, ...]] = {
-    "node": (wire.PutCopy, wire.PullCopy, wire.DropPull, wire.Trust, *_READ_ALL),
+    "node": (wire.PutCopy, wire.PullCopy, wire.DropPull, wire.PutTrust, *_READ_ALL),
     "worker": (wire.PutOutput, wire.FindCopy, wire.HoldRoom, *_READ_ALL),
     "operator": _READ_OUTPUTS,
 }

@@ -62,16 +62,34 @@ class DropPull(_Request):
     copy: Number
 
 
-class Trust(_Request):
-    """For TLS with the tape system, in PEM: whom to believe, and any certificate with its key."""
+class PutTrust(_Request):
+    """One part of an encoded Trust. A site's revocation lists can be larger than a frame."""
 
     digest: bytes
-    authorities: bytes
-    identity: bytes
+    number: Number
+    count: Number
+    data: bytes
 
 
-def trust(authorities: bytes, identity: bytes = b"") -> Trust:
-    return Trust(hashlib.sha256(authorities + b"\0" + identity).digest(), authorities, identity)
+class Trust(msgspec.Struct, array_like=True):
+    """For TLS with the tape system: whom to believe, and what to show."""
+
+    digest: bytes
+    authorities: bytes  # in PEM
+    identity: bytes  # any certificate with its key, in PEM
+    revoked: bytes  # from `revocation.Lists.keys`
+
+    def parts(self) -> list[PutTrust]:
+        starts = range(0, len(whole := encode(self)), FRAME_BYTES)
+        return [
+            PutTrust(self.digest, number, len(starts), whole[at : at + FRAME_BYTES])
+            for number, at in enumerate(starts)
+        ]
+
+
+def trust(authorities: bytes, identity: bytes = b"", revoked: bytes = b"") -> Trust:
+    digest = hashlib.sha256(b"\0".join([authorities, identity, revoked])).digest()
+    return Trust(digest, authorities, identity, revoked)
 
 
 class GetCopy(_Request):
@@ -143,7 +161,7 @@ class Ping(_Request):
 
 
 Request = (
-    PutCopy | PullCopy | DropPull | Trust | GetCopy | PutOutput | HoldRoom | GetOutput | Probe
+    PutCopy | PullCopy | DropPull | PutTrust | GetCopy | PutOutput | HoldRoom | GetOutput | Probe
     | IsBusy | Ping
 )  # fmt: skip
 StreamRequest = (
@@ -178,4 +196,5 @@ def refusal(error: CarouselError) -> Reply:
 encode = msgspec.msgpack.encode
 decode_requests = msgspec.msgpack.Decoder(list[tuple[int, Request]]).decode
 decode_replies = msgspec.msgpack.Decoder(list[tuple[int, Reply]]).decode
+decode_trust = msgspec.msgpack.Decoder(Trust).decode
 decode_stream_request = msgspec.msgpack.Decoder(StreamRequest).decode

@@ -54,8 +54,9 @@ each_caller = pytest.mark.parametrize("call", [stage, scan, deliver])
 
 
 @each_caller
-async def test_a_redirect_takes_the_token_only_to_its_hosts(grid, call):
+async def test_a_redirect_takes_the_token_only_to_its_hosts(grid, call, monkeypatch):
     """Here 127.0.0.1 stands for another host than localhost."""
+    monkeypatch.setenv("XrdSecGSISRVNAMES", "localhost")  # GSI would ask DNS for its name
     valve = grid.enter_context(contextlib.closing(Valve(grid.enter_context(grid.server()), 0)))
     valve.opened.set()
     port = grid.enter_context(grid.server(f"xrootd.redirect 127.0.0.1:{valve.port} prepare stat"))
@@ -87,7 +88,6 @@ def test_a_node_that_is_logged_in_notices_a_revocation(grid):
     server = Xrootd(*given) if grid.scheme == "roots" else Dav(DavClient(*given))
     with contextlib.closing(server):
         assert server.is_folder("")
-        assert server.is_folder("absent") is None  # WebDAV keeps no connection after a refusal
         grid.revoke_host()
         with pytest.raises(CarouselError, match="revoked"):
             server.is_folder("")

@@ -34,7 +34,7 @@ DAY_S = 86_400
 
 @pytest.fixture
 def clock(monkeypatch):
-    it = SimpleNamespace(now=time.time(), time=lambda: it.now)
+    it = SimpleNamespace(now=time.time(), time=lambda: it.now, monotonic=lambda: it.now)
     monkeypatch.setattr(credentials, "time", it)
     return it
 
@@ -196,12 +196,12 @@ async def test_a_grid_client_is_given_the_certificate_but_not_the_token(tmp_path
     }
 
 
-def test_nodes_trust_both_the_systems_file_and_its_folder(tmp_path, monkeypatch):
+async def test_nodes_trust_both_the_systems_file_and_its_folder(tmp_path, monkeypatch):
     one, other = (site_tls(make_site(tmp_path / it), False)[1].authority for it in "ab")
     (hashed := tmp_path / "hashed").mkdir()
     shutil.copy(one, hashed / "00000000.0")
     shutil.copy(other, hashed / "11111111.0")
     monkeypatch.setenv("SSL_CERT_FILE", str(one))
     monkeypatch.setenv("SSL_CERT_DIR", str(hashed))
-    trusted = with_keys(tmp_path).trust().authorities
+    trusted = (await with_keys(tmp_path).trust()).authorities
     assert [trusted.count(it.read_bytes()) for it in (one, other)] == [1, 1]

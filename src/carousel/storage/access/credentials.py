@@ -21,6 +21,7 @@ from OpenSSL import crypto
 
 from carousel.config import DoorConfig
 from carousel.errors import BadInput
+from carousel.net import security
 from carousel.storage import wire
 from carousel.storage.access import programs, revocation
 from carousel.units import duration, moment
@@ -30,6 +31,7 @@ log = logging.getLogger(__name__)
 COMMAND_TIMEOUT_S = 60
 RENEW_S = 600  # how long a command's token is used, if it does not say when it expires
 LEAST_RENEW_S = 1  # between two runs of the command, or a quarter of a poll if that is more
+LISTS_LOOK_S = 1  # between two looks for a revocation list that was rewritten in place
 MARGIN_S = 2  # a certificate must outlast the handshake
 WARN_S = 14 * 86_400  # before the end of a certificate or token that lasts at least twice as long
 WARN_FRACTION = 1 / 10  # of a shorter one's life, since a timer probably renews that
@@ -195,7 +197,9 @@ class Credentials:
         self._files = self._certificate, self._key, self._authorities
         self._stamp: list[int] = []
         self._context: ssl.SSLContext | None = None
-        self._trust: wire.Trust | None = None
+        self._list_stamps: revocation.Stamps = {}
+        self._lists, self._look_s = revocation.Lists({}), -math.inf  # and when to look again
+        self._trust: asyncio.Task[wire.Trust] | None = None
         self._hashed = _HashedFolder()
         if self._token:
             read_token(self._token)
@@ -262,33 +266,42 @@ class Credentials:
     def _refresh(self) -> ssl.SSLContext:
         try:
             stamp = [path.stat().st_mtime_ns for path in self._files if path]
-            if self._context is None or stamp != self._stamp:
-                self._context, self._stamp, self._trust = self._load(), stamp, None
+            is_new = stamp != self._stamp
+            if self._context is None or is_new or time.monotonic() >= self._look_s:
+                self._look_s = time.monotonic() + LISTS_LOOK_S
+                stamps = revocation.stamps_in(self._authorities) if self._authorities else {}
+                if self._context is None or is_new or stamps != self._list_stamps:
+                    self._context = self._load(lists := revocation.Lists(stamps))
+                    self._stamp, self._list_stamps = stamp, stamps
+                    self._lists, self._trust = lists, None
         except (OSError, ValueError) as error:
             named = (str(p) for p in self._files if p)
             raise BadInput(f"cannot load {', '.join(named)}: {error}") from None
         return self._context
 
-    def trust(self) -> wire.Trust:
-        """The same for the storage nodes, which therefore need none of these files."""
+    async def trust(self) -> wire.Trust:
+        """Return the same as `context` for the storage nodes, which so need none of these files."""
         self.context()
-        if self._trust is None:
-            usual = ssl.get_default_verify_paths()
-            system = map(Path, filter(None, (usual.cafile, usual.capath)))
-            try:
-                authorities = _authorities_in([self._authorities] if self._authorities else system)
-                identity = [path.read_bytes() for path in (self._certificate, self._key) if path]
-            except OSError as error:
-                raise BadInput(f"{error.filename}: {error.strerror}") from None
-            self._trust = wire.trust(authorities, b"\n".join(identity))
-        return self._trust
+        if self._trust is None or (self._trust.done() and self._trust.exception()):
+            self._trust = asyncio.create_task(asyncio.to_thread(self._new_trust, self._lists))
+        return await asyncio.shield(self._trust)
 
-    def _load(self) -> ssl.SSLContext:
+    def _new_trust(self, lists: revocation.Lists) -> wire.Trust:
+        usual = ssl.get_default_verify_paths()
+        system = map(Path, filter(None, (usual.cafile, usual.capath)))
+        try:
+            authorities = _authorities_in([self._authorities] if self._authorities else system)
+            identity = [path.read_bytes() for path in (self._certificate, self._key) if path]
+        except OSError as error:
+            raise BadInput(f"{error.filename}: {error.strerror}") from None
+        return wire.trust(authorities, b"\n".join(identity), lists.keys())
+
+    def _load(self, lists: revocation.Lists) -> ssl.SSLContext:
         if self._authorities and self._authorities.is_dir():
             context = ssl.create_default_context(capath=self._authorities)
-            revocation.enforce(context, self._authorities)
         else:
             context = ssl.create_default_context(cafile=self._authorities)
+        lists.enforce(security.with_common_rules(context))
         if self._certificate:
             # With no password given, OpenSSL would stop to ask for one on the terminal.
             context.load_cert_chain(self._certificate, self._key, password="")

@@ -123,12 +123,13 @@ class DavClient:
         raise Unavailable(f"{what} was redirected {MAX_REDIRECTS} times")
 
     def _connect(self, origin: URL, context: ssl.SSLContext) -> socket.socket:
-        """Take a connection that is idle, or else make one."""
+        """Take an idle connection that this context has checked, or else make one."""
         with self._lock:
             while self._idle and self._idle[0][0] < time.monotonic():
                 self._idle.pop(0)[2].close()
             for at, (_, its_origin, link) in enumerate(self._idle):
-                if its_origin == origin and not _has_ended(link):
+                is_checked = not isinstance(link, ssl.SSLSocket) or link.context is context
+                if its_origin == origin and is_checked and not _has_ended(link):
                     return self._idle.pop(at)[2]
         link = socket.create_connection((origin.host, origin.port or 0), CONNECT_S)
         link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)

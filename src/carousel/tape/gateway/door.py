@@ -58,7 +58,7 @@ class Door:
 
     async def source(self, path: str) -> Source:
         try:
-            headers, trust = await self._credentials.headers(), self._credentials.trust()
+            headers, trust = await self._credentials.headers(), await self._credentials.trust()
         except BadInput as error:
             raise SourceBroke(str(error)) from None
         return Source(str(await self._url_of(path)), headers, trust, self._token_hosts)
@@ -190,6 +190,9 @@ class Door:
             )
         except BadInput as error:
             raise SourceBroke(str(error)) from None
+        except aiohttp.ClientConnectorCertificateError as error:
+            why = getattr(error.certificate_error, "verify_message", "its certificate is refused")
+            raise SourceBroke(f"{method} {pull.shown(url)} failed at {error.host}: {why}") from None
         except http.UNREACHABLE as error:
             # The error may name the address of a redirect, which can carry a secret.
             raise SourceBroke(
