@@ -74,3 +74,18 @@ Stage, a poll of 1,000 files, release and `stat` worked through the manager.
 - With a proxy, a delivery no longer goes back to the manager when a data server fails. That is an outage and is tried again, as it already was with a token.
 - Our own connection signs no request, and has no page checksums. TLS and the draft's checksum cover both.
 - EOS and dCache were not tried. From memory, EOS's data servers may ask for a `unix` login after a redirect, which an endpoint with only a token refuses, as it did before.
+
+## What a model tester tried
+
+All runs used real XRootD 5.9.2 servers. All but the last were whole clusters, with credentials renewed every 4 to 6 s.
+
+| run | outcome |
+| --- | --- |
+| 150 tasks, a redo and `collect`, with 14 kills of nodes, the leader and the server. Once at `roots://`, once at `davs://` with `on_tape`, and twice across an upgrade from 0.5.0, with a token and with a proxy | The delivered files were right each time, and no draft was left |
+| The same with 3,000 tasks, of which 73 had a file of 70 MB | Likewise |
+| 160 files behind a redirector, while a relay cut 129 links with a proxy, and 98 with a token | No file was released more often than it was staged. The 26 and 14 pins that were left were all on record as in doubt |
+| 100 tasks, a redo and `collect` at a real manager, whose data servers were paused and killed. Once with `token_command`, and once with a proxy | Each file arrived once |
+| A restore in mid-delivery | Every task's file was there |
+| One transfer at each of 11 server settings, such as signing, throttling and no TLS, and one of 4.4 GB | All read back whole |
+
+It found [four faults in the scan](bugs/scan-adds-growing-file-twice-behind-link.md#what-a-model-tester-found-in-that-fix), and [revocations that went unnoticed](bugs/connections-judge-certificates-differently.md).
