@@ -1141,3 +1141,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [in-place-archives-a-link](in-place-archives-a-link.md) | With `in_place`, `tar` committed a link in place of its input |
 | [groups-gave-wrong-results](groups-gave-wrong-results.md) | Datasets, groups, inputs and patterns gave wrong results with exit 0 |
 | [shared-input-writable-once](shared-input-writable-once.md) | A shared input was writable only for a worker's first task |
+| [connections-judge-certificates-differently](connections-judge-certificates-differently.md) | Storage nodes showed the token to a revoked server, and judged certificates unlike the gateway |
