@@ -78,3 +78,23 @@ A notebook's `__init_subclass__` or metaclass no longer runs again in a task, so
 Which names a program looks up cannot be decided without running it. The manual lists [what no copy can do](../docs/api.md#what-a-mapped-task-gets-of-a-notebook).
 Of 29 further notebooks that use pandas, polars, joblib, attrs, NumPy and odd classes, none was wrong. Three fail loudly, as in 0.5.0: a `ctypes.Structure`, a `msgspec.Struct`, and a metaclass that forbids `setattr` on a class with an object as its attribute.
 Python 3.13 got 200 of 200 random notebooks right.
+
+## What a model tester found
+
+It ran 53 notebooks in a Jupyter kernel against a real cluster, and compared each with the result by hand. About 20 of them aimed at the limits that the manual admitted, so these are no rates of ordinary use.
+
+| | right | loud failure | **silently different** |
+| --- | --- | --- | --- |
+| before its fixes | 23 | 8 | **22** |
+| after | 25 | 19 | **9** |
+
+Notebooks with pandas, polars, SciPy, Numba, pydantic, attrs, hist, joblib and process pools were right. A map of 60 tasks that 0.5.0 had begun, with 16 done, ended after an upgrade, and all results were right.
+
+| find | fix |
+| --- | --- |
+| Eleven notebooks had [changed a module of their own](bugs/map-ignores-changed-module.md) | `map` refuses, and names the change |
+| With a global `pt` in the notebook, `frame.query("pt > 20")` failed. pandas asks `isinstance` of any global with a column's name | A stand-in answers `isinstance` with the absent object's class, if that can be imported |
+| With annotations as texts, a dataclass that the function defines took a `ClassVar` for a field, in silence | What `dataclasses` compares by `is` is always sent |
+| Tasks went through one set of texts in different orders, so their lists did not line up | Tasks have `PYTHONHASHSEED=0`. They agree with each other, but not with the notebook |
+
+The nine that remain are six settings of installed libraries, `%env`, a file in the notebook's folder, and that order of a set. The manual lists each.

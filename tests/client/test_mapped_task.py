@@ -15,6 +15,7 @@ import pytest
 
 from carousel.client import mapped_task
 from carousel.client.mapped_task.reader import KNOWN_CLASSES
+from tests.support.expected_failures import known
 from tests.support.notebooks import forked, judge, made_up, run_cells
 
 CUT, lock, table = 100, threading.Lock(), bytes(30_000_000)
@@ -358,6 +359,25 @@ SOUND = {
         class Mine: gain: object = functools._NOT_FOUND
         f = lambda: Mine().gain is functools._NOT_FOUND
         """,
+    "global with a column's name": """
+        import time
+        pt = [1]
+        def eta(): pass
+        names = "pt", "time", "eta"
+        f = lambda: [isinstance(globals()[x], kind) for x in names for kind in (type, list)]
+        """,
+    "annotation that is a text": """
+        from dataclasses import InitVar
+        from typing import ClassVar
+        def f():
+            @dataclasses.dataclass
+            class Hit:
+                made: "ClassVar[int]" = 0
+                also: "typing.ClassVar[int]" = 0
+                seed: "InitVar[int]" = 0
+                size: "int" = 1
+            return dataclasses.asdict(Hit())
+        """,
     "own sentinel": "UNSET = object()\nf = lambda it=UNSET: it is UNSET",
     "own pickle": """
         import pickle
@@ -558,6 +578,8 @@ def careful(_=None):
         ("f = lambda: [globals()['GOOD']]", "global `GOOD`"),
         ("f = lambda: 'GOOD' in globals() and len(globals()['GOOD'])", "global `GOOD`"),
         ("f = careful", "global `GOOD`"),
+        ("f = lambda: isinstance(globals()['GOOD'], collections.abc.Hashable)", "global `GOOD`"),
+        ("ONE = Cut()\nf = lambda: isinstance(globals()['ONE'], Cut)", "global `ONE`"),
         (
             "def f():\n with multiprocessing.get_context('fork').Pool(1) as pool:"
             " return pool.map(careful, [1])",
@@ -587,3 +609,9 @@ def careful(_=None):
 def test_what_cannot_be_copied_fails_the_task_and_is_named(cells, cause):
     verdict, details = judge(UNSENT + cells)
     assert verdict == "loud" and cause in details.splitlines()[-1], details
+
+
+@known("journal/bugs/map-ignores-changed-module.md")
+def test_a_setting_of_an_installed_library_is_sent_or_named():
+    cells = "import decimal\ndecimal.getcontext().prec = 4\nf = lambda: decimal.Decimal(1) / 3"
+    assert judge(cells)[0] != "wrong"

@@ -334,3 +334,24 @@ def test_a_scripts_pool_has_whole_objects_and_cannot_hide_an_unsent_global(clien
     (script := tmp_path / "script.py").write_text(NOTEBOOK)
     ran = subprocess.run([sys.executable, script, start], capture_output=True, text=True)
     assert ran.stdout == "[[True, False]]\n" and "the global `GOOD` was not sent" in ran.stderr
+
+
+def test_a_changed_module_is_refused_until_the_function_sets_it(client, monkeypatch, tmp_path):
+    (source := tmp_path / "thresholds.py").write_text("LEAST = 10")
+    monkeypatch.syspath_prepend(tmp_path)
+    import thresholds
+
+    def least(_):
+        thresholds.LEAST = 3
+        return thresholds.LEAST
+
+    least(None)
+    with pytest.raises(BadInput, match=r"ignore_changes=\['thresholds.LEAST'\]"):
+        client.map(least, files="*000.dat", send=[source])
+    job = client.map(least, files="*000.dat", send=[source], ignore_changes=["thresholds.LEAST"])
+    assert job.results(progress=False) == [3]
+
+
+def test_all_tasks_go_through_a_set_of_texts_in_one_order(client):
+    jobs = [client.map(lambda _: [*set("abcdefghij")], datasets=["raw"]) for _ in range(2)]
+    assert len({tuple(it) for job in jobs for it in job.results(progress=False)}) == 1

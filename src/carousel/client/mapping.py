@@ -17,7 +17,7 @@ from typing import TYPE_CHECKING, Any
 import cloudpickle
 from tqdm import tqdm
 
-from carousel.client import mapped_task
+from carousel.client import mapped_task, own_modules
 from carousel.client.submission import AsNamed
 from carousel.client.waiting import has_hope
 from carousel.errors import BadInput, Forbidden, Incomplete, Unavailable
@@ -49,8 +49,11 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
     _refuse_repeats(inputs)
     label = re.sub(r"[^A-Za-z0-9_]", "", getattr(function, "__name__", ""))[:40].strip("_")
     path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ.get('PATH', os.defpath)}"
-    env = {**({} if keys.get("container") else {"PATH": path}), **keys.pop("env", {})}
-    send = keys.pop("send", [])
+    env = {"PYTHONHASHSEED": "0"}  # so that all tasks go through a set of texts in one order
+    env |= {**({} if keys.get("container") else {"PATH": path}), **keys.pop("env", {})}
+    send, ignored = keys.pop("send", []), keys.pop("ignore_changes", [])
+    packed = _pack(function)
+    own_modules.refuse_changes(packed, [ignored] if isinstance(ignored, str) else [*ignored])
     with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
         campaign = {
             "name": f"{label or 'map'}-{secrets.token_hex(4)}",
@@ -61,7 +64,7 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
             "function": f"{Path(mapped_task.__file__).parent.name}:run",
             "env": env,
             "send": [
-                *_parts(function, Path(folder)),
+                *_parts(packed, Path(folder)),
                 *([send] if isinstance(send, str | Path) else send),
             ],
         }
@@ -83,12 +86,15 @@ def _refuse_repeats(inputs: dict[str, Any]) -> None:
         raise BadInput(f"`files` has {min(both)!r}, which is `shared`, and would give no result")
 
 
-def _parts(function: Callable[..., object], folder: Path) -> list[Path]:
-    """Return all that a bare Python needs to call the function."""
+def _pack(function: Callable[..., object]) -> bytes:
     try:
-        packed = mapped_task.pack(function)
+        return mapped_task.pack(function)
     except (TypeError, pickle.PicklingError) as error:
         raise BadInput(f"the function uses something that cannot be sent: {error}") from error
+
+
+def _parts(packed: bytes, folder: Path) -> list[Path]:
+    """Return all that a bare Python needs to call the function."""
     (folder / mapped_task.FUNCTION).write_bytes(packed)
     for package in (Path(cloudpickle.__file__).parent, Path(mapped_task.__file__).parent):
         shutil.copytree(

@@ -114,7 +114,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _sentinel_name(self, value: object) -> str | None:
         """Return `module:name` if a module has this object, which only `is` tells from others."""
         if (kind := type(value)) not in self.sentinels:
-            self.sentinels[kind] = dict(reversed([*_objects_in_modules(kind)]))
+            self.sentinels[kind] = dict(reversed([*objects_in_modules(kind)]))
         return self.sentinels[kind].get(id(value))
 
 
@@ -129,7 +129,7 @@ def _is_reduced_by_default(kind: type) -> bool:
     return all(getattr(kind, name) is getattr(object, name) for name in hooks)
 
 
-def _objects_in_modules(kind: type) -> Iterator[tuple[int, str]]:
+def objects_in_modules(kind: type) -> Iterator[tuple[int, str]]:
     """Yield the id and name of each object of this class that a module or its classes have.
 
     Only a bare `object()` is sought outside its class's package. The module that made an object

@@ -2,13 +2,16 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
+import pkgutil
+import sys
 from pathlib import Path
 from typing import Any, NoReturn
 
 _OPERATORS = "add sub mul matmul truediv floordiv mod divmod pow lshift rshift and or xor"
 _METHODS = """
-    getattribute setattr delattr dir get call instancecheck subclasscheck enter exit hash bool
+    setattr delattr dir get call instancecheck subclasscheck enter exit hash bool
     eq ne lt le gt ge repr str bytes format fspath int float complex index round trunc floor ceil
     neg pos abs invert len iter next reversed contains getitem setitem delitem buffer
 """
@@ -36,10 +39,22 @@ USES = _Uses()
 
 
 class StandIn:
-    """Any use of this object raises NotSent. Only `is` and `type` see it without an error."""
+    """Any use of this object raises NotSent. Only `is` and `type` see it without an error.
 
-    def __init__(self, problem: str) -> None:
+    Given `kind`, the `module:name` of the absent object's class, it also answers `isinstance`.
+    A query in pandas asks that of any global that has a column's name.
+    """
+
+    def __init__(self, problem: str, kind: str = "") -> None:
         object.__setattr__(self, "problem", problem)
+        object.__setattr__(self, "kind", kind)
+
+    def __getattribute__(self, name: str) -> Any:
+        # An abstract class would also go by the stand-in's own methods, and answer wrongly.
+        if name == "__class__" and sys._getframe(1).f_code.co_name != "__instancecheck__":
+            with contextlib.suppress(ImportError, AttributeError, ValueError):
+                return pkgutil.resolve_name(object.__getattribute__(self, "kind"))
+        _refuse(self)
 
 
 def _refuse(stand_in: StandIn, *_: Any, **__: Any) -> NoReturn:
@@ -65,10 +80,13 @@ def for_unloaded(name: str) -> StandIn:
 
 
 def fill_namespace(
-    space: dict[str, Any], names: list[str], numbers: dict[str, Any], sent: set[str]
+    space: dict[str, Any], kinds: dict[str, str], numbers: dict[str, Any], sent: set[str]
 ) -> None:
-    """Give a namespace all the caller's names, in their order, before any value is loaded."""
-    for name in names:
+    """Give a namespace all the caller's names, in their order, before any value is loaded.
+
+    `kinds` has each name, with its stand-in's `kind`.
+    """
+    for name, kind in kinds.items():
         if name in numbers:
             space[name] = numbers[name]
         elif name in sent:
@@ -76,7 +94,8 @@ def fill_namespace(
         else:
             space[name] = StandIn(
                 f"the global `{name}` was not sent, since no code names it. "
-                f"Name it in the function, as in `_ = {name}`"
+                f"Name it in the function, as in `_ = {name}`",
+                kind,
             )
 
 

@@ -16,10 +16,13 @@ A result names nothing of this package, so plain `pickle.load` reads it too.
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import gc
 import importlib
 import operator
 import sys
+import types
+import typing
 from dataclasses import dataclass, field
 from enum import Enum
 from types import FunctionType, SimpleNamespace
@@ -38,6 +41,13 @@ from .reducers import Call, Pickler, cannot_be_imported, nested_code, own_attrib
 from .stand_ins import StandIn, Subclasses, fill_namespace
 
 _NUMBERS = (int, float, complex, bool, type(None))
+# `dataclasses` looks up an annotation that is a text among the globals, and compares it with `is`.
+_READ_BY_DATACLASSES = {
+    id(getattr(module, name, module))
+    for module in (typing, dataclasses)
+    for name in ("", "ClassVar", "InitVar", "KW_ONLY")
+}
+_CODE_TYPES = {getattr(types, f"{x}Type"): x for x in ("Module", "Function", "BuiltinFunction")}
 _LOAD_HOOKS = ("__hash__", "__eq__", "__new__", "__setstate__", "__setattr__", "__reduce__")
 
 
@@ -292,8 +302,10 @@ class _Plan:
             space.sent |= {name: it for name, it in own.items() if id(it) in self._survey.code}
             if space.live is main:
                 space.sent |= {x: main[x] for x in ("__file__", "__package__") if x in main}
+            space.sent |= {name: it for name, it in own.items() if id(it) in _READ_BY_DATACLASSES}
             numbers = {name: it for name, it in own.items() if type(it) in _NUMBERS}
-            calls.append(Call(fill_namespace, space.copy, [*own], numbers, {*own} & {*space.sent}))
+            kinds = {name: _importable_name(type(it)) for name, it in own.items()}
+            calls.append(Call(fill_namespace, space.copy, kinds, numbers, {*own} & {*space.sent}))
         return calls
 
     def _subclass_lists(self) -> list[Call]:
@@ -309,6 +321,16 @@ class _Plan:
                 listed = Call(Subclasses, kind, had)
                 calls.append(Call(type.__setattr__, kind, "__subclasses__", listed))
         return calls
+
+
+def _importable_name(kind: type) -> str:
+    """Return a class's `module:name`. It is empty for a notebook's class, and for a metaclass,
+    whose objects `issubclass` would refuse with an error that a function may catch.
+    """
+    if kind in _CODE_TYPES:
+        return f"types:{_CODE_TYPES[kind]}Type"
+    is_hidden = cannot_be_imported(kind) or issubclass(kind, type)
+    return "" if is_hidden else f"{kind.__module__}:{kind.__qualname__}"
 
 
 def _is_dunder(name: str) -> bool:
