@@ -63,3 +63,20 @@ In 120 productions with faults, redos, deliveries and unread files, the limit wa
 - One output that is far above its campaign's mean can take the last room. The production is then held, though another order might have fitted.
 - For `group_by = "dataset"` or `"input"` the figure allows for all the parent's remaining outputs, and so can be far too high.
 - A parent at the limit keeps its claims on the buffer, like any campaign at that limit. So it can stop its sharers until it yields.
+
+## What a model tester found
+
+It ran 22 scenes on real processes under a tight limit, and raised the limit only as `why` advised. They had chains, redos, `with_raw`, shared files, `drop`, a failover, and an upgrade from 0.5.0 with the group far past its limit.
+No result that it checked was wrong. The faults were all in the advice.
+
+| find | before | cause | after |
+| --- | --- | --- | --- |
+| The step is stopped by another group's limit | told to *lower* 50 kB to 40.7 kB, for ever | the figure assumed that the step would read | both are held, each with its own group's figure |
+| The parent's outputs are neither intermediate nor dropped | never held; `wait` went on, and the advised `--delete` deleted nothing | the hold knew only outputs that pass through | held; one raise |
+| The destination refuses the parent's outputs | each raise let 2 more of 24 tasks run | the figure assumed that read outputs go | one raise |
+| Two productions share the limit | 2 and 3 raises | each figure left out the other | one figure, one raise |
+| A redo of 100 outputs, read ten a task | 2 raises | a redone task waits for its own inputs, which come in any order | one raise, to room for all 100 |
+
+A merge whose outputs wait for a further step still needed two raises, since its outputs' size is unknown at the first. To assume that a step's output is as large as all its inputs would double the figure for every sum, so that was left.
+
+The reserve has a cost. With 242 kB of 450 kB kept for a running sum, a tiny campaign of the same group started nothing. `why` names the reserve, but gives no figure.

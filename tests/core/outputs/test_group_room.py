@@ -12,6 +12,7 @@ from carousel.protocol.storage import ROW_BYTES
 from carousel.protocol.worker import OutputFile, Result
 from carousel.sim import workers
 from carousel.units import parse_size
+from tests.support.deliveries import URL, Delivering
 from tests.support.expected_failures import known
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
@@ -219,7 +220,7 @@ def test_a_group_that_a_cancelled_sum_left_past_its_limit_begins_no_further_prod
     site.wait(2_000)
     second = site.status("reco2")
     assert (second.committed, len(site.kept("reco"))) == (0, 20)
-    assert second.why.blocked and any("outputs reco " in it for it in second.why.commands)
+    assert second.why.blocked and "outputs reco " in second.why.commands[1]
     assert "may keep" in second.why.message
     site.command(SetGroup(name="students", output_bytes=42 * OUTPUT_BYTES))
     site.until(lambda: site.status("merge2").ending == "complete")
@@ -375,3 +376,56 @@ def test_first_results_of_unknown_size_leave_room_for_the_step():
     site.set_pool("grid", up=True)
     site.settle()
     assert site.status("reco").output_bytes == 80_000 and site.status("skim").committed == 8
+
+
+def test_two_sums_are_told_one_limit_under_which_both_end():
+    site = limited(30, files=24)
+    for reco, total in ("reco", "sum"), ("reco2", "sum2"):
+        site.head(reco, group="students", intermediate=True)
+        site.step(total, reco, {"group_by": "all"}, group="students")
+    settle_within(site, raise_as_advised(site, "reco", "sum", "reco2", "sum2"))
+
+
+@pytest.mark.parametrize("reading", READINGS)
+def test_a_production_whose_outputs_all_stay_is_held_too(reading):
+    site = limited(10, files=16)
+    site.head("reco", group="students")
+    site.step("sum", "reco", reading, group="students")
+    settle_within(site, advised := raise_as_advised(site, "reco", "sum"))
+    assert advised < 16 + 16 // needs(reading, 16) + 4
+
+
+def test_a_step_that_its_own_group_stops_is_told_that_groups_limit():
+    site = limited(5)
+    site.command(SetGroup(name="others", output_bytes=5 * OUTPUT_BYTES))
+    site.head("reco", group="others", intermediate=True)
+    site.step("skim", "reco", group="students")
+    site.wait(2_000)
+    why = site.status("reco").why
+    assert why.commands[0] == "carousel why skim"
+    assert parse_size(why.commands[1].split()[-1]) > 35 * OUTPUT_BYTES
+    raise_as_advised(site, "skim")
+    site.settle()
+
+
+def test_a_redo_is_told_a_limit_that_holds_its_outputs_in_any_order():
+    site = limited(100)
+    site.head(
+        "reco", seconds=1_000 + 200 * (np.arange(40) % 4), group="students", intermediate=True
+    )
+    site.step("merge", "reco", {"files_per_task": 10}, group="students")
+    site.settle()
+    site.command(SetGroup(name="students", output_bytes=12 * OUTPUT_BYTES))
+    site.redo("reco", range(40))
+    assert raise_as_advised(site, "merge") > 4 + 40  # the superseded merges, and all inputs
+    site.settle()
+
+
+def test_the_limit_that_is_told_holds_all_that_a_destination_refuses():
+    site = Delivering(tasks=16)
+    site.place.files |= {it.replace("reco", "again"): -1 for it in site.place.files}
+    site.command(SetGroup(name="students", output_bytes=5 * OUTPUT_BYTES))
+    site.head("again", group="students", destination=Destination(url=URL, drop=True))
+    site.step("skim", "again", {"files_per_task": 2}, group="students")
+    raise_as_advised(site, "skim")
+    site.until(lambda: site.status("skim").ending == "complete")

@@ -112,6 +112,10 @@ class GroupRoom:
         """Say whether some of its outputs are on their way to a destination."""
         return any(it.destination and self._context.is_delivering(it) for it in root.family)
 
+    def is_refused(self, root: Campaign) -> bool:
+        """Say whether a destination has refused outputs of it, which stay until its owner acts."""
+        return any(map(self._context.is_refused, root.family))
+
     def _count(self) -> None:
         catalog, changes = self._catalog, self._catalog.changes
         changed = [catalog.campaigns[n] for n in self._regrouped.union(changes.since(self._seen))]

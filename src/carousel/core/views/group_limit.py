@@ -14,7 +14,7 @@ from carousel.core.views.behind import Behind, Reason, listed, names
 from carousel.core.views.observed import Observed
 from carousel.protocol.status import Why
 from carousel.protocol.storage import ROW_BYTES
-from carousel.units import size
+from carousel.units import count, size
 
 
 def waiting_for_steps(of: Observed, queue: TaskQueue) -> Reason | None:
@@ -51,23 +51,37 @@ def why_held(of: Observed, queue: TaskQueue) -> Why | None:
     if of.group_room.quota(name) == math.inf:
         return None
     producing = of.group_room.producing(name)
-    parent = root if root in producing else root.step and root.step.parent
-    if not (parent and parent in producing and consumers(parent, parent.facts.onlookers)):
+    steps = (step for step, _ in live_readers(root) if not step.ended)
+    has_steps = any(of.group_room.group_of(it) == name for it in steps)
+    parent = root if root in producing or has_steps else root.step and root.step.parent
+    if not parent or (parent in producing and not consumers(parent, parent.facts.onlookers)):
         return None
-    is_stopped = any(_is_stopped(of, of.queues.all[it.id]) for it in root.family)
-    if not is_stopped or any(_may_free_room(of, it) for it in producing):
+    if not any(_is_stopped(of, of.queues.all[it.id]) for it in root.family if not it.ended):
         return None
-    kept_bytes = of.group_room.kept_by_group()[name]
-    more_bytes = sum(_more_bytes(of, head := head_of(parent), name))
-    need = size(1.01 * (kept_bytes + more_bytes))  # which is rounded to three figures
+    largest = of.group_room.largest(name)
+    if any(_may_free_room(of, it) for it in {parent, *producing}) or any(
+        it.destination and it.destination.drop and of.group_room.is_delivering(it.root)
+        for it in largest
+    ):
+        return None
+    kept_bytes, quota = of.group_room.kept_by_group()[name], of.group_room.quota(name)
+    heads = {head_of(it) for it in (parent, *producing)}  # which share any room that is added
+    need_bytes = kept_bytes + sum(sum(_more_bytes(of, head, name)) for head in heads)
+    if need_bytes <= quota:  # it waits for the room that is kept for a step yet to be submitted
+        return None
+    need = size(1.01 * need_bytes)  # which is rounded to three figures
+    others = f", beside {count(len(heads) - 1, 'other production')}" * (len(heads) > 1)
     message = (
-        f"the group {name} keeps {size(kept_bytes)} of outputs and may keep "
-        f"{size(of.group_room.quota(name))}, which is too little for {parent.name} and the steps "
-        f"that read it. By the sizes so far, they would end under a limit of {need}"
+        f"the group {name} keeps {size(kept_bytes)} of outputs and may keep {size(quota)}, which "
+        f"is too little for {parent.name} and the steps that read it{others}. "
+        f"By the sizes so far, they would end under a limit of {need}"
     )
     commands = [f"carousel group set {name} --outputs {need.replace(' ', '')}"]
-    commands += ways_to_room(it for it in of.group_room.largest(name) if head_of(it) is not head)
-    if (leftovers := of.production.leftovers(parent))[0]:
+    commands += ways_to_room(it for it in largest if head_of(it) is not head_of(parent))
+    for step in _stopped_elsewhere(of, parent, name)[:1]:
+        message += f". Its step {step.name} is stopped by the limit of its own group"
+        commands.insert(0, f"carousel why {step.name}")
+    if parent in producing and (leftovers := of.production.leftovers(parent))[0]:
         message += f". Some outputs stay for files that no step reads, such as {leftovers[1]!r}"
         commands.insert(0, f"carousel amend {parent.name} --discard-unread")
     return Why(limit="held", message=message, commands=commands, blocked=True)
@@ -77,15 +91,22 @@ def _is_stopped(of: Observed, queue: TaskQueue) -> bool:
     return bool(queue.ready_tasks()) and of.group_room.room_to_start(queue.campaign) <= 0
 
 
+def _stopped_elsewhere(of: Observed, root: Campaign, name: str) -> list[Campaign]:
+    """Return its steps that another group's limit has stopped."""
+    steps = [it for it, _ in live_readers(root) if not it.ended]
+    foreign = [it for it in steps if of.group_room.group_of(it) != name]
+    return [it for it in foreign if _is_stopped(of, of.queues.all[it.id])]
+
+
 def _may_free_room(of: Observed, root: Campaign) -> bool:
     """Say whether this campaign's outputs may yet go without a higher limit."""
     stalls, room = of.figures.stalls, of.group_room
     if of.group_room.is_delivering(root):
         return True
     for member in (*root.family, *(step for step, _ in live_readers(root))):
-        queue, reader = of.queues.all[member.id], of.production.readers.get(member.id)
         if member.ended:
             continue
+        queue, reader = of.queues.all[member.id], of.production.readers.get(member.id)
         if queue.runs or stalls.working(queue):  # removals come a little after commits
             return True
         if room.room_to_start(member) <= 0:
@@ -109,13 +130,23 @@ def _more_bytes(of: Observed, root: Campaign, name: str, inputs: float = 0) -> I
     to_come = max(to_come, root.facts.growing)
     steps = [step for step, _ in live_readers(root)]
     at_once: float = to_come
-    if passes_through(root) and steps and not of.production.leftovers(root)[0]:
+    if passes_through(root) and steps and not _may_all_stay(of, root, name):
         at_once = min(to_come, max(map(_per_task, steps)))
     if to_come and of.group_room.group_of(root) == name:
         yield (at_once + 1) * _output_bytes(root)
     for step in steps:
         gathered = 0 if step.ended else of.production.readers[step.id].former.gathered
         yield from _more_bytes(of, step, name, (to_come + gathered) * step.facts.growing)
+
+
+def _may_all_stay(of: Observed, root: Campaign, name: str) -> bool:
+    """Say whether its further outputs may wait for more than one task's inputs to gather."""
+    if of.production.leftovers(root)[0] or of.group_room.is_refused(root):
+        return True
+    # After a redo, a step's tasks exist before their inputs, which come in any order.
+    queues = [of.queues.all[it.id] for it, _ in live_readers(root) if not it.ended]
+    lack_inputs = (x.open_tasks > x.ready_tasks() and _per_task(x.campaign) > 1 for x in queues)
+    return any(lack_inputs) or bool(_stopped_elsewhere(of, root, name))
 
 
 def _per_task(step: Campaign) -> float:
