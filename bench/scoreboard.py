@@ -45,16 +45,20 @@ CHOICE = 'keep_for = "started"'
 Figures = dict[str, float]
 
 
-def scenario(args: argparse.Namespace, name: str, seed: int, calm: bool) -> Path:
+def scenario(args: argparse.Namespace, name: str, seed: int, calm: bool, choice: bool) -> Path:
     """Returns the scenario's folder, which is generated at its first use."""
-    folder = args.work / "-".join([name, str(seed), *["calm"] * calm, *["choice"] * args.choice])
+    folder = args.work / "-".join([name, str(seed), *["calm"] * calm, *["choice"] * choice])
     if not folder.exists():
         draft, script = Path(tempfile.mkdtemp(dir=args.work)), SCRIPTS[name]
-        options = [f"--seed={seed}", *SMALLER.get(script, []), *CALM * calm]
-        output_of(sys.executable, BENCH / script, *[name] * (name != "site"), draft, *options)
-        if args.choice:
-            spec = draft / "scenario.toml"
-            spec.write_text(spec.read_text().replace("[buffer]", f"[buffer]\n{CHOICE}"))
+        if choice:
+            plain = scenario(args, name, seed, calm, choice=False)
+            for path in (*plain.glob("*.parquet"), *plain.glob("facts.json")):
+                (draft / path.name).hardlink_to(path)
+            spec = (plain / "scenario.toml").read_text()
+            (draft / "scenario.toml").write_text(spec.replace("[buffer]", f"[buffer]\n{CHOICE}"))
+        else:
+            options = [f"--seed={seed}", *SMALLER.get(script, []), *CALM * calm]
+            output_of(sys.executable, BENCH / script, *[name] * (name != "site"), draft, *options)
         try:
             draft.rename(folder)
         except OSError:  # another run has made the same scenario meanwhile
@@ -64,7 +68,7 @@ def scenario(args: argparse.Namespace, name: str, seed: int, calm: bool) -> Path
 
 def result(args: argparse.Namespace, name: str, seed: int, calm: bool) -> Run | None:
     """Returns the policy's run, or None if the policy failed or ran out of time."""
-    folder = scenario(args, name, seed, calm)
+    folder = scenario(args, name, seed, calm, args.choice)
     path = folder / f"{args.label}.json"
     if args.label and path.exists():
         return json.loads(path.read_text())

@@ -4,6 +4,7 @@
 usage: one.py SCENARIO TRACE_DIR
 """
 
+import gc
 import sys
 from pathlib import Path
 
@@ -16,6 +17,7 @@ LIMIT_S = 400 * DAY  # a run that is stuck ends here
 def main() -> int:
     if len(sys.argv) != 3:
         sys.exit(__doc__)
+    gc.disable()  # a run makes little garbage, and collecting it takes a third of the time
     scheduler = Scheduler(Path(sys.argv[1]))
     scheduler.run(LIMIT_S)
     scheduler.save(Path(sys.argv[2]))

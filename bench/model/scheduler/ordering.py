@@ -2,6 +2,7 @@
 
 import math
 from collections import Counter, defaultdict, deque
+from collections.abc import Iterator
 from itertools import accumulate, product
 from pathlib import Path
 
@@ -121,11 +122,9 @@ class Ordering(State):
                     task.leads = at[main][len(at[main]) // 2].leads
 
     def draw_line(self, tasks: list[Task]) -> tuple[list[Task], list[int]]:
-        """The first narrow one of six orders, or else the narrowest."""
-        by_name = sorted(tasks, key=lambda t: min(self.name_rank[file] for file in t.leads))
-        as_listed = sorted(tasks, key=lambda t: (t.campaign.terms.name, t.number))
+        """The first narrow one of nine orders, or else the narrowest."""
         found = []
-        for order, blocks in product((by_name, as_listed), (0, 8, 32)):
+        for order, blocks in ((order, n) for order in self.orders(tasks) for n in (0, 8, 32)):
             line = regroup(order, self.size, self.cap / blocks) if blocks else order
             found.append((line, measure(line, self.size)))
             if found[-1][1][0] <= SMALL * self.cap:
@@ -136,6 +135,18 @@ class Ordering(State):
             if (its := measure(turned, self.size))[0] <= max(SMALL * self.cap, 1.5 * widths[0]):
                 return turned, its
         return line, widths
+
+    def orders(self, tasks: list[Task]) -> Iterator[list[Task]]:
+        """Yields the tasks by their leads' names, by their least read inputs', and as listed."""
+        yield sorted(tasks, key=lambda t: min(self.name_rank[file] for file in t.leads))
+        readers = Counter(file for task in tasks for file in task.inputs)
+
+        def first_name(task: Task) -> int:
+            few = min(readers[file] for file in task.inputs) / MINOR
+            return min(self.name_rank[file] for file in task.inputs if readers[file] < few)
+
+        yield sorted(tasks, key=first_name)
+        yield sorted(tasks, key=lambda t: (t.campaign.terms.name, t.number))
 
     def densest(self, line: list[Task]) -> int:
         """Returns the turn from which a buffer's worth of the line has most on disk."""

@@ -28,6 +28,7 @@ MEMORY_S = 7 * DAY  # a site has requests for so long after the last one
 WINDOW = 0.55  # of the usable room: a production's open tasks, on a site that has requests
 FEED = 1 / 8  # of the cap: what may be open there beyond the running tasks in any case
 PINS = 1 / 3  # of the usable room: the pins that a production may make beyond the line's width
+AHEAD_PART = 3 / 4  # of what the width leaves: pins out of turn. The rest is for newcomers
 EARLY, EARLY_ALONE = 1 / 16, 0.4  # of the cap: the limit of pins for early reads; without requests
 # Of the cap: how far pins and backlogs may grow by the files that are shared with...
 FITS = 3 / 4  # a production,
@@ -230,7 +231,7 @@ class Room(State):
         if not frees and (other := self.find_clogged(task, new)):
             return Obstacle("pins", other)
         jump = sum(size[file] for file in pins if file not in self.ahead)
-        if jump and self.ahead_bytes + jump + self.width() > self.cap:
+        if jump and self.ahead_bytes + jump > AHEAD_PART * (self.cap - self.width()):
             return Obstacle("turn", c)
         return None
 
