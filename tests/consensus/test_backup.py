@@ -97,7 +97,7 @@ async def test_a_bad_backup_is_refused_and_changes_nothing(tmp_path: Path) -> No
             (data.replace(b"named", b"maned"), Corrupt),
             (data[: -5 * tarfile.BLOCKSIZE], BadInput),
             (b"not a tar file", BadInput),
-            (data.replace(b'"format":3', b'"format":9'), VersionMismatch),
+            (data.replace(b'"format":%d' % files.FORMAT, b'"format":9'), VersionMismatch),
         ):
             bad.write_bytes(damaged)
             with pytest.raises(error, match=r"bad\.tar"):
