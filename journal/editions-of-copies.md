@@ -33,6 +33,7 @@ An old copy counts if that edition is in the catalog's history. So an upgrade ke
 
 - My first shortcut skipped the comparison for any copy that was on the books. A copy that was arriving during the restore is on the books as one to delete, and was then adopted under its old file. Only ordered copies are skipped now.
 - I forgot the third way in: the reads that the tape service still has on order. A test of shares showed it by chance. Reads from before a restore are now taken back.
+- I let any restore void the old copies of a node that knew nothing, and thought the case too rare to matter. The checker's scene with many staged files has just such copies, and lost them in a restore that lost nothing. Only a restore that may have lost records voids them now.
 - The test of random histories failed for one seed, and I suspected the design. The test took a copy's content from the time of its arrival, and a read can outlive a restore. It now goes by the time of the order, and checks both directions.
 
 ## What a model tester tried

@@ -12,6 +12,7 @@ from carousel.consensus import blobs, room
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Log, Lost, Term
 from carousel.consensus.open import bootstrap, open_log
 from carousel.errors import Conflict, Corrupt, NotFound, TooLarge, VersionMismatch
+from carousel.files import FORMAT
 from tests.support.logs import serve_witness
 from tests.support.sites import running
 
@@ -139,7 +140,7 @@ async def test_misuse_is_refused_and_changes_nothing(site: Site) -> None:
 
 def test_another_format_is_refused(site: Site) -> None:
     marker = site.data("c1") / "consensus" / "format.json"
-    marker.write_text(marker.read_text().replace('"version":3', '"version":9'))
+    marker.write_text(marker.read_text().replace(f'"version":{FORMAT}', '"version":9'))
     with pytest.raises(VersionMismatch, match="format 9"):
         open_log(site, "c1", site.data("c1"))
 

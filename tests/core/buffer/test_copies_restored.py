@@ -95,6 +95,16 @@ def test_copies_with_no_edition_stay_only_if_their_node_knew_an_edition_of_the_b
     assert len(before.keys() & site.staged().keys()) == 20 * stay
 
 
+def test_copies_of_which_nothing_is_known_outlast_a_restore_that_loses_nothing():
+    site, _ = staging()
+    for node in site.nodes.storage.values():
+        node.staged = {n: Copy(n, it.file, it.size) for n, it in node.staged.items()}
+    before = site.staged()
+    site.restore(site.back_up(), lossless=True)
+    site.wait(2_000)
+    assert site.staged() == before
+
+
 def test_a_copy_of_a_forgotten_correction_that_arrives_after_the_restore_is_not_used():
     site, backup = staging()
     correct(site, tidy(20), [3])

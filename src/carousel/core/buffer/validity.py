@@ -25,9 +25,7 @@ def identify(catalog: Catalog, listed: Rows) -> Rows:
     if len(other := np.flatnonzero((edition != floor) & (rows["copy"] >= floor))):
         history = [site.files_edition, *(it for past in site.files_changes for it in past.since)]
         is_ours = np.isin(edition[other], [editions.as_of(it) for it in history])
-        is_ours |= (edition[other] == editions.UNKNOWN) & (
-            rows["copy"][other] >= site.restored_floor
-        )
+        is_ours |= (edition[other] == editions.UNKNOWN) & (rows["copy"][other] >= site.loss_floor)
         rows["file"][other[~is_ours]] = NO_FILE
     return rows
 

@@ -55,6 +55,7 @@ class SiteFacts(msgspec.Struct):
     spells: dict[int, suspicion.Spell] = {}  # by campaign, of those whose tasks all fail
     differing: bytes = b""  # rising ids of files that a scan found changed, or that were retired so
     outdated_roots: dict[int, None] = {}  # see OutdatedMarked; the latest last
+    earlier_loss_floor: int | None = None  # if the latest restore lost nothing: `loss_floor`
 
     def note_scan(self, record: r.FilesScanned) -> None:
         self.differing = r.pack(np.union1d(r.unpack(self.differing), r.unpack(record.differing)))
@@ -76,6 +77,11 @@ class SiteFacts(msgspec.Struct):
     def files_edition(self) -> int:
         """A number that rises whenever a file's id may come to mean other bytes."""
         return max(self.restored_floor, self.corrected_floor)
+
+    @property
+    def loss_floor(self) -> int:
+        """The floor of the latest restore that may have lost records."""
+        return self.restored_floor if self.earlier_loss_floor is None else self.earlier_loss_floor
 
     def end_edition(self) -> None:
         self.files_changes = [*self.files_changes, FilesChange((self.files_edition,))]

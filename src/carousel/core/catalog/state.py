@@ -676,6 +676,7 @@ class Catalog:
 
     def _restored(self, record: r.RestoredFromBackup) -> None:
         self.site.end_edition()
+        self.site.earlier_loss_floor = self.site.loss_floor if record.lossless else None
         self.site.restored_floor, self.site.learned_doubt_bytes = record.floor, 0
         self.site.learned_bytes, self.site.learned_doubts = None if record.keeps_shares else 0, {}
         self.site.learned_edition, self.site.sharing_edition = 0, record.floor
