@@ -22,7 +22,7 @@ The first model of one scheduler (last commit 365d6462) matched 0.5.0 in the mea
 | `series`, p99 wait in minutes | 120 for express.py | 213 | A request went to the back of the queue after each cartridge. Busy groups yielded to the production at once. |
 | `flood`, the production's end | 6.22 for express.py | 7.33 | The flood rode on the production's visits, and kept 4% of the drives as its grace. |
 
-Two measurements found these causes. One split the drives' time into reading, mounts, idling and the tail after the last read.
+The causes for `bigslow`, `hugeflats` and `flood` come from reading the rules beside the trace. Two measurements found the others. One split the drives' time into reading, mounts, idling and the tail after the last read.
 The other counted visits by how they began and why they ended.
 
 ## What each rule gains by itself
@@ -38,7 +38,8 @@ The other counted visits by how they began and why they ended.
 | A stray task takes its neighbours' leads | `hugeflats`, days | 14.24 | 40.24 |
 | Long inputs are ordered a round ahead | `hugeflats` | 14.24 | 16.54 |
 | A sweep without room keeps its cartridge | site 7006; `weather` | 33.67; 5.23 | 36.61; 5.29 |
-| A sweep needs room for a long run | `weather`; `dominoes`, mounts and `reco`'s end | 5.23; 2,598 and 31.9 | 5.29; 8,446 and 41.1 when quick campaigns were exempt |
+| A sweep needs room for a long run | `weather` | 5.23 | 5.29 |
+| So does a quick production's sweep (not alone: a rule for room changed too) | `dominoes`, mounts and `reco`'s end | 2,598 and 31.9 | 8,446 and 41.1 |
 | A new line starts at the pins | site 7006 | 34.45 | 35.46 |
 | The cheapest sweep is cut | `trains`; small `series` | 4.73; 2.57 | 4.79; 2.60 |
 | A request waits for an errand that ends soon | `trains`, days and mounts | 4.73 and 1,935 | 4.80 and 2,036 |
@@ -47,8 +48,8 @@ The other counted visits by how they began and why they ended.
 | A quick campaign is due after 16 times its need | small `series`, median wait on three seeds | 13, 9 and 15 minutes | 21, 14 and 23 with once its need; the p99 is the same |
 | A critical campaign that lacks input cuts a sweep | `bigslow` | 40.1 | 46.8 when a bug kept it from cutting |
 | The most critical campaign goes first | `beamlines`, seeds 1 and 2 | 4.24 and 5.09 | 4.37 and 5.27 |
-| Critical at 60% of the drives' time, and not 80% | `beamlines`, seeds 1 and 2 | 4.51 and 5.04 | 4.76 and 5.31; campaigns end 3% sooner in the mean |
-| Only the declared need outranks | `helix`, days and mounts | 13.59 and 1,215 | 13.74 and 2,158 |
+| Critical at 60% of the drives' time, and not 80% | `beamlines`, seeds 1 and 2 | 4.51 and 5.04 | 4.76 and 5.31; with 80%, campaigns end 3% sooner in the mean |
+| Only the declared need outranks (not alone) | `helix`, days and mounts | 13.59 and 1,215 | 13.74 and 2,158 |
 
 The rule that a campaign with no run time is due in two hours was not switched off by itself. It came with the rewrite, which took `bigslow` from 54.2 days to 41.6.
 
@@ -56,7 +57,7 @@ The rule that a campaign with no run time is due in two hours was not switched o
 
 | Option | Result |
 | --- | --- |
-| A campaign that another's pins stop lends its drive to that campaign (last commit 463d2e60~1) | Nothing on `weather`, and 1% on site 7006. With the cuts of critical campaigns it made 23,000 empty mounts on site 7005. |
+| A campaign that another's pins stop lends its drive to that campaign (last commit 69b8badf) | Nothing on `weather`, and 1% on site 7006. With the cuts of critical campaigns it made 23,000 empty mounts on site 7005. |
 | A follower starts at the cartridge's start when there is room | Under 0.5% on three workloads. |
 | A second threshold for debts at leads | Under 0.5% on the same three. |
 | A long file that no open task needs is read last | 0.1% on `hugeflats`. |
@@ -78,7 +79,7 @@ The rule that a campaign with no run time is due in two hours was not switched o
 
 - We took the mounts of `joined` for a bad order of cartridges, and meant to use 0.5.0's order by ties. The order by the line was good enough. The loss came from followers that paid a debt and left.
 - More room does not help a site with strays. With 90% of the cap in place of 50%, `scattered` went from 14.1 days to 14.9. A full buffer is a stable state: each mount opens a few tasks at a new place, and those fill it again. Debts must be paid well before the buffer is full.
-- Early reads made `pairthin` slower, 29.1 days against 28.7. The rule for freeing pins opened the tasks of those files, and each such task needed an errand. Once only old pins were freed, it took 27.4.
+- Early reads made `pairthin` slower, 29.1 days against 28.7. The rule for freeing pins opened the tasks of those files, and each such task needed an errand. With only old pins freed, and a fix to the leads, it took 27.4.
 - A stray exposure of `hugeflats` had its two calibrations as its leads, since they lay on one cartridge and outvoted it. A much-read input now never leads.
 - A critical campaign first left the others' files out of its sweeps. In `sky` the fields are interleaved, so each file cost two locates. It now takes more drives instead.
 - A campaign with a backlog was judged sated once, and then stood last for weeks: site 7004 took 46.7 days, not 37.9. Such a campaign is now judged again every ten minutes.

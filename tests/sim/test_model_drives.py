@@ -117,3 +117,8 @@ def test_a_production_keeps_its_share_beside_many_light_groups(play):
 
 def test_the_drives_end_together(play):
     assert play(campaign("pass", cartridges(0, 3)))["pass"] < 4.7  # 5.6 with whole cartridges
+
+
+def test_the_drives_end_a_flood_together(play):
+    requests = [campaign(f"ask-{n}", range(10 * n, 10 * n + 10), group="users") for n in range(30)]
+    assert max(play(campaign("pass", [300]), *requests).values()) < 4.9

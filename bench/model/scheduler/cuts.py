@@ -2,10 +2,11 @@
 
 import math
 from bisect import insort
+from itertools import islice
 from pathlib import Path
 
-from scheduler.drive_state import Claim, Visit
-from scheduler.state import OWED, TICK_S, Campaign, State
+from scheduler.drive_state import Claim, Turn, Visit
+from scheduler.state import OWED, TICK_S, TRIES, Campaign, State
 
 WAIT = 0.5  # of the drive time that a cut wastes: how long a visit waits to avoid the cut
 LEVEL = 6  # mounts: at the end, the least difference between two cartridges that is worth a cut
@@ -70,7 +71,7 @@ class Cuts(State):
         self.unpark(visit)
 
     def level(self) -> None:
-        """At the end, a cartridge that would outlast the rest gets the shortest sweep's drive."""
+        """At the end, a cartridge that would outlast the rest gets the drive with least to read."""
         if self.now < self.level_at or self.unread > self.drives * self.cartridge_bytes:
             return
         self.level_at = self.now + TICK_S
@@ -80,15 +81,28 @@ class Cuts(State):
         left = {cartridge: self.bytes_left(cartridge) for cartridge in wanted}
         mean, toll = sum(left.values()) / self.drives, self.toll_s * self.rate
         for cartridge in sorted(left.keys() - self.visits.keys(), key=lambda v: -left[v]):
-            others = (v for v in self.mounted.values() if not (v.cut or v.leaving or v.turn.quick))
+            if left[cartridge] + 2 * toll < mean or not (callers := self.wanted_by(cartridge)):
+                return
+            others = (v for v in self.mounted.values() if self.makes_way(v, callers[0]))
             victim = min(others, key=lambda v: left.get(v.turn.cartridge, 0), default=None)
-            if not victim or left[cartridge] + 2 * toll < mean:
+            if not victim or left[cartridge] < left.get(victim.turn.cartridge, 0) + LEVEL * toll:
                 return
-            if left[cartridge] < left.get(victim.turn.cartridge, 0) + LEVEL * toll:
-                return
-            if turn := self.any_turn(cartridge):
-                self.next_up.append(self.choose(turn))
-                self.cut(victim)
+            for turn in (Turn(cartridge, c, sweep=True) for c in callers):
+                if self.next_file(turn, 0) is not None:
+                    self.next_up.append(self.choose(turn))
+                    self.cut(victim)
+                    break
+
+    def wanted_by(self, cartridge: int) -> list[Campaign]:
+        callers = list(islice(self.callers[cartridge], TRIES**2))
+        creditors = [c for cs in islice(self.debts[cartridge].values(), TRIES) for c in cs]
+        return [c for c in callers if self.stop_at(c, cartridge)] + creditors
+
+    def makes_way(self, visit: Visit, c: Campaign) -> bool:
+        """A quick campaign's turn makes way only for its like in the same group."""
+        owner = visit.turn.owner
+        alike = owner.group is c.group and self.is_quick(c) and self.weight(owner) <= self.weight(c)
+        return not (visit.cut or visit.leaving) and (alike or not visit.turn.quick)
 
     def bytes_left(self, cartridge: int) -> int:
         claimed = (file for file in self.shelf[cartridge] if self.owners.get(file))

@@ -187,10 +187,3 @@ class Routes(State):
             return c.group.standing < other.group.standing
         sooner = c.patience < other.patience and other.patience > self.toll_s
         return sooner and self.passes_over(c, other)
-
-    def any_turn(self, cartridge: int) -> Turn | None:
-        creditors = [c for cs in islice(self.debts[cartridge].values(), TRIES) for c in cs]
-        for c in (*islice(self.callers[cartridge], TRIES), *creditors):
-            if self.next_file(turn := Turn(cartridge, c, sweep=True), 0) is not None:
-                return turn
-        return None
