@@ -45,4 +45,4 @@ All four were shown with `carousel inventory scan` at real servers.
 For the first fault, a comparison of each `stat` with the listing was rejected. It needs both doors to give one time for a file, and a site where they do not would never get its files added.
 The new order costs no further listing. If the first two listings differ, only the groups of names that differ are asked about again.
 
-**Still open.** A manager that picks the same data server for each listing of a folder hides the other servers' files, as it did in 0.5.0. The cure is to list every data server.
+A manager that picked the same data server for each listing still hid the other servers' files. A scan [now lists every data server](scan-at-manager-lists-one-data-server.md).

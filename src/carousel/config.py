@@ -150,6 +150,7 @@ class XrootdConfig(DoorConfig, frozen=True, kw_only=True, tag="xrootd"):
     """A site that takes XRootD's `prepare`."""
 
     server: str  # roots://host:port, on which files have the same paths as under `url`
+    one_namespace: bool | None = None  # if `url` redirects, all its servers show the same files
 
 
 class S3Config(GatewayConfig, frozen=True, kw_only=True, tag="s3"):

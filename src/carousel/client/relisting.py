@@ -19,8 +19,8 @@ from carousel.tape.xrootd import XrootdAdapter
 
 CHANGED = "it arrived, changed or went out of sight during the scan. A later scan can add it"
 NOT_ALWAYS_LISTED = (
-    "the site has it, but does not always list it. A redirector lists the files of only one data "
-    "server at a time: put such files in a table"
+    "the site has it, but does not always list it. If `url` leads to servers with different files, "
+    "give their manager as `url` and `server`, without `one_namespace`"
 )
 _FACTS = ["size", "modified"]
 _STEADY = pl.col("steady")

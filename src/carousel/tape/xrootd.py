@@ -11,6 +11,7 @@ import time
 import uuid
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
+from http import HTTPStatus
 from pathlib import Path, PurePosixPath
 from typing import Any, NamedTuple
 
@@ -18,11 +19,12 @@ import msgspec
 
 from carousel.config import XrootdConfig
 from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
+from carousel.storage.pull import may_see_token
 from carousel.storage.xrootd import agents, calls
 from carousel.storage.xrootd.client import Client, address_of
 from carousel.tape.gateway import propfind
 from carousel.tape.gateway.adapter import News, NotDone, Page, Refused, ReplyLost
-from carousel.tape.gateway.door import Door, canonical
+from carousel.tape.gateway.door import Door, ListedElsewhere, canonical
 from carousel.threads import Threads
 
 TAKE_UP_S = 10  # a server may answer a `prepare` before it has begun on it
@@ -66,6 +68,7 @@ class XrootdAdapter(Door):
         agents.require_for(config, "[tape]")
         super().__init__(config, folder)
         self._address, self.endpoint = address, config.server
+        self._config, self._one_namespace = config, bool(config.one_namespace)
         self.name = self._root.host or ""
         self._gives_inodes = True  # as far as this scan has seen
         self._last_polled = ""  # a path
@@ -133,6 +136,39 @@ class XrootdAdapter(Door):
                 self._gives_inodes = False
                 loops = await self._loops(path, [it for it in names if it in path.split("/")])
             yield propfind.without(page, loops, "it is a link to a folder above it")
+
+    async def redirects_listing(self, path: str) -> bool:
+        """Say whether the door hands this folder to another server. A listing reports failures."""
+        try:
+            async for _ in self._propfind(path, propfind.Reader(path), depth=0):
+                pass
+        except (NotDone, ReplyLost, Refused) as failure:
+            return isinstance(failure, ListedElsewhere)
+        return False
+
+    async def lacks(self, path: str) -> bool:
+        return (await self._head(path))[0] == HTTPStatus.NOT_FOUND
+
+    async def members(self, path: str) -> list[tuple[XrootdConfig, bool]]:
+        """Return the settings for each server directly under this manager that exports a path,
+        and whether that server is a manager too.
+        """
+        async with self._calling() as call:
+            if not await call("is_redirector", path):
+                raise Refused(f"{self.endpoint} is no manager")
+            found = await call("members", path)
+        return [(self._config_at(place), is_manager) for place, is_manager in sorted(found)]
+
+    def _config_at(self, place: str) -> XrootdConfig:
+        """A manager sends HTTP to the same HOST:PORT as XRootD's own protocol."""
+        if not (address := address_of(f"root://{place}")):
+            raise Refused(f"{self.endpoint} names {place!r}, which is no server's address")
+        url, config = self._root.with_host(address.host).with_port(address.port), self._config
+        has_token = config.token_file or config.token_command
+        if has_token and not may_see_token(self._root, url, self._token_hosts):
+            raise Refused(f"{url.origin()} gets the token only over TLS, and if in token_hosts")
+        server = str(address._replace(requires_tls=self._address.requires_tls))
+        return msgspec.structs.replace(config, url=str(url), server=server)
 
     async def _loops(self, path: str, names: Sequence[str]) -> set[str]:
         above = [str(it) for it in (PurePosixPath(path), *PurePosixPath(path).parents)]

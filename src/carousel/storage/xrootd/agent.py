@@ -22,6 +22,7 @@ from XRootD.client.flags import HostTypes, MkDirFlags, OpenFlags, PrepareFlags, 
 READ_BYTES = 8 << 20
 WRITES_AT_ONCE = 8  # of one file, so that a far server's round trips overlap
 _STANDARD_STREAMS = 3  # their descriptors are always taken
+_PREFER_NAMES, _FOR_LISTING = 0x100, 0x400  # options of a locate, which the bindings do not name
 _REDIRECTED = 401  # a status code of the library
 
 
@@ -76,6 +77,10 @@ class _Call:
 
     def is_redirector(self, _: str) -> bool:
         return bool(_result(self._files.protocol()).hostinfo & HostTypes.IS_MANAGER)
+
+    def members(self, path: str) -> list[tuple[str, bool]]:
+        found = _result(self._files.locate(f"*{path}", _PREFER_NAMES | _FOR_LISTING))
+        return [(it.address, bool(it.is_manager)) for it in found]
 
     def refresh(self, path: str) -> None:
         _result(self._files.locate(path, OpenFlags.REFRESH))

@@ -12,6 +12,7 @@ WRITES_AT_ONCE = 8  # of one file, so that a far server's round trips overlap
 _QUERY, _CLOSE, _DIRLIST, _MKDIR, _MV, _OPEN, _READ = 3001, 3003, 3004, 3008, 3009, 3010, 3013
 _RM, _RMDIR, _SYNC, _STAT, _WRITE, _PREPARE, _LOCATE = 3014, 3015, 3016, 3017, 3019, 3021, 3027
 _NEW, _FOR_READING, _FOR_UPDATE, _REFRESH, _MAKE_PATH = 0x8, 0x10, 0x20, 0x80, 0x100
+_PREFER_NAMES, _FOR_LISTING = 0x100, 0x400  # options of a locate
 _QUERIES = {"PREPARE": 2, "CHECKSUM": 3, "CONFIG": 7}
 _PREPARES = {"STAGE": (8, 0), "CANCEL": (1, 0), "EVICT": (0, 1)}  # options, and extended options
 _CTIME = 4  # its place in the answer to a stat, which older servers end before
@@ -49,6 +50,14 @@ class Verbs:
 
     def is_redirector(self, _: str) -> bool:
         return self._server.is_manager
+
+    def members(self, path: str) -> list[tuple[str, bool]]:
+        """Return the HOST:PORT of each server that exports a path, and whether it is a manager.
+
+        With a `*`, a manager looks for no file, and also names the servers that it has just lost.
+        """
+        said = self._ask(_LOCATE, (_PREFER_NAMES | _FOR_LISTING).to_bytes(2), f"*{path}")
+        return [(it[2:], it[0] in "Mm") for it in said.rstrip(b"\0").decode("latin-1").split()]
 
     def refresh(self, path: str) -> None:
         """A manager puts off every refresh, so only the first request has that flag."""

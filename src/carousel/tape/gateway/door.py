@@ -26,8 +26,14 @@ KEEPALIVE_S = 4
 _SCHEMES = {"https": "https", "davs": "https", "http": "http", "dav": "http"}
 
 
+class ListedElsewhere(Refused):
+    """The door redirects a listing to another server, which may have only some of the files."""
+
+
 class Door:
     """The part of an `Adapter` that concerns bytes and names. Create it inside the event loop."""
+
+    _one_namespace = True  # so any server to which the door redirects may give a listing
 
     def __init__(self, config: DoorConfig, folder: Path) -> None:
         self._root, self._token_hosts = checked_url(config.url, "[tape] url"), config.token_hosts
@@ -173,6 +179,11 @@ class Door:
         ) -> aiohttp.ClientResponse:
             nonlocal asked
             request.url = asked = pull.redirected(asked, request.url)
+            if method == "PROPFIND" and not self._one_namespace and asked.origin() != url.origin():
+                raise ListedElsewhere(
+                    f"{pull.shown(url)} redirects its listing to a server that may have only some "
+                    "of the files. Scan that folder by itself"
+                )
             if pull.may_see_token(url, request.url, self._token_hosts):
                 request.headers.update(token)
             return await send(request)

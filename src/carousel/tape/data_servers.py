@@ -1,0 +1,56 @@
+"""Finds the servers that a scan must list, since an XRootD manager hands a listing to only one."""
+
+import contextlib
+from pathlib import Path
+
+from carousel.config import XrootdConfig
+from carousel.errors import BadInput, Unavailable
+from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
+from carousel.tape.scan import Start
+from carousel.tape.xrootd import XrootdAdapter
+
+ADVICE = (
+    "A scan lists every data server behind `url`. Put this right and scan again, or list the files "
+    "in a table. If all those servers show the same files, set `one_namespace = true` in [tape]"
+)
+
+
+async def starts(start: Start, cluster: Path) -> list[Start]:
+    """Return `start` itself, or a start at each data server that exports its folder."""
+    if not isinstance(start.config, XrootdConfig) or start.config.one_namespace:
+        return [start]
+    async with contextlib.aclosing(XrootdAdapter(start.config, cluster)) as site:
+        if not await site.redirects_listing(path := site.path_of(start.folder)):
+            return [start]
+    what = f"{start.config.url} redirects its listings, but"
+    try:
+        found = await _under(start.config, path, cluster)
+    except (NotDone, ReplyLost) as failure:
+        raise Unavailable(f"{what} {failure}. {ADVICE}") from None
+    except Refused as refusal:
+        raise BadInput(f"{what} {refusal}. {ADVICE}") from None
+    every = [start._replace(config=it) for it in found]
+    for at in every:
+        if not await lacks_folder(at, cluster):
+            return every
+    raise BadInput(f"{what} no data server of {start.config.server} has {path}. {ADVICE}")
+
+
+async def lacks_folder(at: Start, cluster: Path) -> bool:
+    """Say whether a data server answers that it has no such folder."""
+    if not isinstance(at.config, XrootdConfig):
+        return False
+    async with contextlib.aclosing(XrootdAdapter(at.config, cluster)) as server:
+        return await server.lacks(server.path_of(at.folder))
+
+
+async def _under(top: XrootdConfig, path: str, cluster: Path) -> list[XrootdConfig]:
+    """Return the data servers that export a path, at any depth under a manager."""
+    found, seen, managers = list[XrootdConfig](), {top.server}, [top]
+    while managers:
+        async with contextlib.aclosing(XrootdAdapter(managers.pop(), cluster)) as manager:
+            for config, is_manager in await manager.members(path):
+                if config.server not in seen:
+                    seen.add(config.server)
+                    (managers if is_manager else found).append(config)
+    return found
