@@ -1143,3 +1143,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [shared-input-writable-once](shared-input-writable-once.md) | A shared input was writable only for a worker's first task |
 | [connections-judge-certificates-differently](connections-judge-certificates-differently.md) | Storage nodes showed the token to a revoked server, and judged certificates unlike the gateway |
 | [map-ignores-changed-module](map-ignores-changed-module.md) | A mapped task ignores what the notebook has set in a module |
+| [scan-at-manager-lists-one-data-server](scan-at-manager-lists-one-data-server.md) | A scan at an XRootD manager listed only one data server, and exited with 0 |
