@@ -20,6 +20,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent))
 
+from tests.trials.blame import BlameTrial
 from tests.trials.changing import ChangingTrial
 from tests.trials.checks import Violation
 from tests.trials.clocks import with_skewed_clocks
@@ -45,6 +46,8 @@ def trial(args: argparse.Namespace, seed: int) -> Trial:
         kind = SlowPlanTrial
     if args.limits:
         kind = LimitTrial
+    if args.blame:
+        kind = BlameTrial
     made = kind(seed, args.traits, args.faults, requests=args.requests)
     made = with_skewed_clocks(made) if args.skewed else made
     return with_yielding(made) if args.yielding else made
@@ -71,6 +74,7 @@ def main() -> int:
     parser.add_argument("--crowded-redos", action="store_true", help="and redos that lack room")
     parser.add_argument("--slow-plans", action="store_true", help="or plans that outlast tasks")
     parser.add_argument("--limits", action="store_true", help="of campaigns, leases and groups")
+    parser.add_argument("--blame", action="store_true", help="bad hosts beside sound, busy ones")
     parser.add_argument("--skewed", action="store_true", help="give new leaders wrong clocks")
     parser.add_argument("--first", type=int, default=0)
     parser.add_argument("--traits", nargs="*", choices=TRAITS, help="default: drawn for each seed")
