@@ -1144,3 +1144,5 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [connections-judge-certificates-differently](connections-judge-certificates-differently.md) | Storage nodes showed the token to a revoked server, and judged certificates unlike the gateway |
 | [map-ignores-changed-module](map-ignores-changed-module.md) | A mapped task ignores what the notebook has set in a module |
 | [scan-at-manager-lists-one-data-server](scan-at-manager-lists-one-data-server.md) | A scan at an XRootD manager listed only one data server, and exited with 0 |
+| [broken-host-is-still-believed](broken-host-is-still-believed.md) | A host that worked and then broke gets sound tasks held |
+| [new-leader-holds-sound-task](new-leader-holds-sound-task.md) | After a failover, bad hosts get a sound task held |
