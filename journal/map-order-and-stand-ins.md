@@ -92,7 +92,7 @@ Notebooks with pandas, polars, SciPy, Numba, pydantic, attrs, hist, joblib and p
 
 | find | fix |
 | --- | --- |
-| Eleven notebooks had [changed a module of their own](bugs/map-ignores-changed-module.md) | `map` refuses, and names the change |
+| Eleven notebooks had [changed a module of their own](bugs/map-ignores-changed-module.md) | `map` refuses, and names the change. That rule harmed sound programs, and the narrower one that replaced it misses two of these |
 | With a global `pt` in the notebook, `frame.query("pt > 20")` failed. pandas asks `isinstance` of any global with a column's name | A stand-in answers `isinstance` with the absent object's class, if that can be imported |
 | With annotations as texts, a dataclass that the function defines took a `ClassVar` for a field, in silence | What `dataclasses` compares by `is` is always sent |
 | Tasks went through one set of texts in different orders, so their lists did not line up | Tasks have `PYTHONHASHSEED=0`. They agree with each other, but not with the notebook |

@@ -352,6 +352,21 @@ def test_a_changed_module_is_refused_until_the_function_sets_it(client, monkeypa
     assert job.results(progress=False) == [3]
 
 
+def test_a_sent_module_keeps_its_cache_and_its_log(client, monkeypatch, tmp_path):
+    source = tmp_path / "logged.py"
+    source.write_text(
+        "CACHE = {}\ndef size(_): return CACHE.setdefault(1, 2)\n"
+        f"if __file__ == {str(source)!r}: open(__file__ + '.log', 'w').close()"
+    )
+    monkeypatch.syspath_prepend(tmp_path)
+    import logged
+
+    logged.size(None)
+    (log := tmp_path / "logged.py.log").write_text("kept")
+    assert client.map(logged.size, files="*000.dat", send=source).results(progress=False) == [2]
+    assert log.read_text() == "kept"
+
+
 def test_all_tasks_go_through_a_set_of_texts_in_one_order(client):
     jobs = [client.map(lambda _: [*set("abcdefghij")], datasets=["raw"]) for _ in range(2)]
     assert len({tuple(it) for job in jobs for it in job.results(progress=False)}) == 1

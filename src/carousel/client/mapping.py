@@ -52,8 +52,8 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
     env = {"PYTHONHASHSEED": "0"}  # so that all tasks go through a set of texts in one order
     env |= {**({} if keys.get("container") else {"PATH": path}), **keys.pop("env", {})}
     send, ignored = keys.pop("send", []), keys.pop("ignore_changes", [])
-    packed = _pack(function)
-    own_modules.refuse_changes(packed, [ignored] if isinstance(ignored, str) else [*ignored])
+    send = [send] if isinstance(send, str | Path) else [*send]
+    own_modules.refuse_changes(send, [ignored] if isinstance(ignored, str) else [*ignored])
     with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
         campaign = {
             "name": f"{label or 'map'}-{secrets.token_hex(4)}",
@@ -63,10 +63,7 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
             **keys,
             "function": f"{Path(mapped_task.__file__).parent.name}:run",
             "env": env,
-            "send": [
-                *_parts(packed, Path(folder)),
-                *([send] if isinstance(send, str | Path) else send),
-            ],
+            "send": [*_parts(_pack(function), Path(folder)), *send],
         }
         return client.submit(AsNamed(campaign)).name
 

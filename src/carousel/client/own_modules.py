@@ -1,251 +1,173 @@
-"""Refuses a `map` if the caller has changed one of its own modules, which a task imports anew.
+"""Refuses a `map` if the caller has changed a module that it sends, which a task imports anew.
 
-A new process loads the function as a task would. Each global and class attribute of the own modules
-that it then has is compared with the caller's. An own module is any Python file outside the
-standard library and `site-packages`. Installed libraries are full of caches, and are not compared.
+The module's source is read, and never run, since an import may have side effects. A value is
+reported only if an import cannot have given it, so other changes go unseen.
 """
 
+import ast
 import contextlib
-import copyreg
-import dis
-import functools
-import gc
-import hashlib
-import importlib
-import io
 import os
-import pickle
-import subprocess
 import sys
-import sysconfig
-import tempfile
-from collections.abc import Collection
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
-from types import CodeType, FunctionType, MappingProxyType, ModuleType
+from types import FunctionType, MappingProxyType, ModuleType
 from typing import Any
 
-from carousel.client import mapped_task
-from carousel.client.mapped_task.reducers import objects_in_modules
 from carousel.errors import BadInput
 
-MAX_NAMED = 8
-_TRIAL = "CAROUSEL_TRIAL_IMPORT"  # a variable that is set in the new process
-_QUESTION, _ANSWER = "question.pickle", "answer.pickle"
-_SCALARS = (str, bytes, int, float, complex, bool, type(None))
+_SET_ANY_GLOBAL = {"globals", "locals", "exec"}
+_READING_METHODS = {"get", "items", "keys", "values", "copy", "index", "count"}
+_READING_NODES = ast.Compare, ast.For, ast.comprehension, ast.FormattedValue
 
 
-def refuse_changes(packed: bytes, ignored: Collection[str]) -> None:
+def refuse_changes(sent: Collection[str | Path], ignored: Collection[str]) -> None:
     """Raise BadInput if a task would find other values. `ignored` has names of modules or parts."""
-    if os.environ.get(_TRIAL):
-        raise BadInput('a task would call `map` again: put it under `if __name__ == "__main__":`')
-    if not (own := {name for name in _own_modules() if not _is_among(name, ignored)}):
-        return
-    theirs, modules, lists_subclasses = _ask_new_process(packed, own, ignored)
-    ours = _State(own, ignored, lists_subclasses)
-    ours.add_modules(modules)
-    differing = [name for name, it in ours.digests.items() if theirs.get(name, it) != it]
-    # A reload leaves old code behind, and an import adds a submodule. Using either is an error.
-    differing += sorted((ours.digests.keys() ^ theirs.keys()) - ours.imported_code)
-    if differing:
-        named = differing[:MAX_NAMED]
-        advised = named if named == differing else _packages(differing)
+    trees = dict(_sent_modules(sent))
+    uses = _Uses(trees.values())
+    changed = {
+        f"{module.__name__}.{name}"
+        for module, tree in trees.items()
+        for name in (*_changed_constants(module, tree, uses), *_holders_of_callers_code(module))
+    }
+    if named := sorted(x for x in changed if not any(f"{x}.".startswith(f"{y}.") for y in ignored)):
         raise BadInput(
             "a task imports your modules anew, and would not get what you have in "
-            f"{', '.join(named)}{'' if named == differing else ' and more'}. Make such a change in "
-            "the module's file or inside the function, and reload a module that you have edited. "
-            "If the function then sets the value, or the difference is harmless, as in a cache, "
-            f"give `map` ignore_changes={[*ignored, *advised]!r}"
+            f"{', '.join(named)}. Make such a change in the module's file or inside the function, "
+            "and reload a module that you have edited. If the function then sets the value, or the "
+            f"difference is harmless, give `map` ignore_changes={[*ignored, *named]!r}"
         )
 
 
-def _own_modules() -> list[str]:
-    installed = sysconfig.get_path("stdlib") + os.sep
-    return [
-        name
-        for name, module in [*sys.modules.items()]
-        if type(module) is ModuleType
-        and name.partition(".")[0] not in ("__main__", "__mp_main__", "carousel")
-        and (file := str(vars(module).get("__file__"))).endswith(".py")
-        and not file.startswith(installed)
-        and {"site-packages", "dist-packages"}.isdisjoint(file.split(os.sep))
-    ]
+def _sent_modules(sent: Collection[str | Path]) -> Iterator[tuple[ModuleType, ast.Module]]:
+    """Yield each imported module whose file is sent, with the syntax tree of that file."""
+    paths = tuple(os.path.realpath(os.path.expanduser(str(it))) + os.sep for it in sent)
+    for module in [*sys.modules.values()] if paths else ():
+        if type(module) is not ModuleType or module is sys.modules["__main__"]:
+            continue
+        file = str(vars(module).get("__file__"))
+        if file.endswith(".py") and (os.path.realpath(file) + os.sep).startswith(paths):
+            with contextlib.suppress(OSError, SyntaxError):  # a task that imports it will say why
+                yield module, ast.parse(Path(file).read_bytes())
 
 
-def _packages(names: Collection[str]) -> list[str]:
-    return sorted({name.partition(".")[0] for name in names})
+class _Uses:
+    """What the sent modules do with each identifier, whichever object it stands for."""
+
+    def __init__(self, trees: Iterable[ast.Module]) -> None:
+        self.named: set[str] = set()
+        self.assigned: set[str] = set()  # as an attribute
+        self.mutated: set[str] = set()  # or handed to code that may mutate it
+        for parent in (node for tree in trees for node in ast.walk(tree)):
+            for node in ast.iter_child_nodes(parent):
+                if isinstance(node, ast.alias) and node.asname:
+                    self.named.add(node.name)
+                    self.mutated.add(node.name)
+                elif isinstance(node, ast.Name | ast.Attribute):
+                    name = node.id if isinstance(node, ast.Name) else node.attr
+                    if isinstance(node.ctx, ast.Load):
+                        self.named.add(name)
+                        self.mutated.update([] if _only_reads(parent) else [name])
+                    elif isinstance(node, ast.Attribute) or isinstance(parent, ast.AugAssign):
+                        self.assigned.add(name)
 
 
-def _is_among(name: str, ignored: Collection[str]) -> bool:
-    return any(f"{name}.".startswith(f"{it}.") for it in ignored)
+def _only_reads(node: ast.AST) -> bool:
+    if isinstance(node, ast.Subscript):
+        return isinstance(node.ctx, ast.Load)
+    if isinstance(node, ast.Attribute):
+        return node.attr in _READING_METHODS
+    return isinstance(node, _READING_NODES)
 
 
-def _ask_new_process(packed: bytes, own: set[str], ignored: Collection[str]) -> Any:
-    """Return what `answer` finds. Like a task, it works in an empty folder."""
-    with (
-        tempfile.TemporaryDirectory(prefix="carousel-") as folder,
-        tempfile.TemporaryFile("w+", errors="replace") as log,
-    ):
-        Path(folder, _QUESTION).write_bytes(pickle.dumps((packed, own, [*ignored])))
-        path = os.pathsep.join(str(Path.cwd() / it) for it in sys.path)
-        ran = subprocess.run(
-            [sys.executable, "-c", f"import {__name__} as it; it.answer()"],
-            cwd=folder,
-            env=os.environ | {"PYTHONPATH": path, _TRIAL: "1"},
-            stdin=subprocess.DEVNULL,
-            stdout=subprocess.DEVNULL,
-            stderr=log,
-            check=False,
-        )
-        if Path(folder, _ANSWER).exists():
-            return pickle.loads(Path(folder, _ANSWER).read_bytes())
-        log.seek(0)
-        raise BadInput(
-            "a new process here cannot load the function, so `map` cannot tell whether a task "
-            "would find your modules as you have them. To go on without knowing, give `map` "
-            f"ignore_changes={[*ignored, *_packages(own)]!r}. "
-            f"The process exited with {ran.returncode}:\n{log.read()[-2000:]}"
-        )
+def _changed_constants(module: ModuleType, tree: ast.Module, uses: _Uses) -> Iterator[str]:
+    """Yield each name that only one literal of the file sets, and that now has another value."""
+    if not _SET_ANY_GLOBAL.isdisjoint(_loaded_names(tree)):
+        return
+    bindings = Counter(name for it in tree.body for name in _bound_names(it, uses))
+    stars = [it.lineno for it in ast.walk(tree) if isinstance(it, ast.alias) and it.name == "*"]
+    body = [it for it in tree.body if it.lineno > max(stars, default=0)]
+    scopes: list[tuple[str, Any, list[ast.stmt]]] = [("", module, body)]
+    for it in body:  # a base or a decorator may replace a class's attributes
+        match it:
+            case ast.ClassDef(bases=[], keywords=[], decorator_list=[]) if bindings[it.name] == 1:
+                scopes.append((f"{it.name}.", vars(module).get(it.name), it.body))
+    for prefix, holder, statements in scopes:
+        values = getattr(holder, "__dict__", {})
+        for name, literal in _literals(statements):
+            may_change = name in uses.assigned or (name in uses.mutated and _is_mutable(literal))
+            is_constant = bindings[name] == 1 and not may_change
+            if is_constant and not _equals(values.get(name, literal), literal):
+                yield prefix + name
 
 
-def answer() -> None:
-    """In the new process: load the function, import what its code imports, and describe both."""
-    folder = Path.cwd()
-    packed, own, ignored = pickle.loads((folder / _QUESTION).read_bytes())
-    sys.modules["__main__"] = ModuleType("__main__")
-    reader = mapped_task.Reader(io.BytesIO(pickle.loads(packed)[1]))
-    with contextlib.suppress(pickle.UnpicklingError):  # the task will say why
-        reader.load()
-    loaded: dict[int, Any] = reader.memo.copy()
-    codes = [it for it in loaded.values() if type(it) is CodeType]
-    while True:
-        state = _State(own, ignored, lists_subclasses=False)
-        state.add_modules(modules := own & sys.modules.keys())
-        _import_own(codes := [*{*codes, *state.codes}], own)
-        if modules == own & sys.modules.keys():
-            break
-    if lists_subclasses := any("__subclasses__" in it.co_names for it in codes):
-        (state := _State(own, ignored, lists_subclasses)).add_modules(modules)
-    (folder / _ANSWER).write_bytes(pickle.dumps((state.digests, modules, lists_subclasses)))
-    os._exit(0)  # a module may have started a thread
+def _loaded_names(tree: ast.AST) -> set[str]:
+    names = (it for it in ast.walk(tree) if isinstance(it, ast.Name))
+    return {it.id for it in names if isinstance(it.ctx, ast.Load)}
 
 
-def _import_own(codes: list[CodeType], own: set[str]) -> None:
-    """Import the own modules that an `import` inside a function names."""
-    lacking = {name.rpartition(".")[2] for name in own - sys.modules.keys()}
-    words = {
-        word
-        for code in codes
-        if any(name.rpartition(".")[2] in lacking for name in code.co_names)
-        for it in dis.get_instructions(code)
-        if it.opname in ("IMPORT_NAME", "IMPORT_FROM")
-        for word in it.argval.split(".")
-    }
-    for name in sorted(own):
-        package, _, last = name.rpartition(".")
-        if last in words and (package in sys.modules or words >= {*name.split(".")}):
-            importlib.import_module(name)
+def _bound_names(statement: ast.stmt, uses: _Uses) -> list[str]:
+    """Return the names that a statement binds, in any scope, but not those that a setter binds.
 
-
-class _State:
-    """Digests of the values in own modules, which are equal in two processes if the values are.
-
-    Pickles would not be: they depend on the order of sets, and on which equal objects are shared.
+    A setter is a function that no sent module names, and that does not read what it assigns.
     """
-
-    def __init__(self, own: set[str], ignored: Collection[str], lists_subclasses: bool) -> None:
-        self.digests: dict[str, bytes] = {}  # by dotted name
-        self.imported_code: set[str] = set()  # those names that hold code, but not the caller's
-        self.codes: list[CodeType] = []
-        self._own, self._ignored, self._lists_subclasses = own, ignored, lists_subclasses
-        self._seen: dict[int, tuple[Any, bytes]] = {}
-        self._library_objects: Any = functools.cache(_library_objects)
-
-    def add_modules(self, names: Collection[str]) -> None:
-        if self._lists_subclasses:
-            gc.collect()  # a class that a later cell has replaced is no difference
-        for name in sorted(names):
-            self._add_namespace(name, sys.modules[name])
-
-    def _add_namespace(self, title: str, holder: Any) -> None:
-        values = dict(vars(holder))
-        if isinstance(holder, type) and self._lists_subclasses:
-            values["__subclasses__()"] = type.__subclasses__(holder)
-        for key, value in values.items():
-            name, kind = f"{title}.{key}", type(value)
-            is_pythons = key[:1] == key[-1:] == "_" and kind is not FunctionType
-            if is_pythons or _is_among(name, self._ignored):
-                continue
-            self._seen.clear()
-            self.digests[name] = self._digest(value)
-            if issubclass(kind, ModuleType) or _is_importable_code(value):
-                self.imported_code.add(name)
-            if issubclass(kind, type) and f"{value.__module__}.{value.__qualname__}" == name:
-                self._add_namespace(name, value)
-
-    def _digest(self, value: Any) -> bytes:
-        if type(value) in _SCALARS:
-            return pickle.dumps(value) if type(value) is not bytes else _hash([b"bytes", value])
-        if id(value) not in self._seen:
-            self._seen[id(value)] = value, b"itself"
-            try:
-                parts = [self._digest(it) for it in self._parts(value)]
-            except Exception:  # only the class of a lock or an open file can be compared
-                parts = []
-            order = sorted if isinstance(value, set | frozenset) else list
-            kind = f"{type(value).__module__}.{type(value).__qualname__}"
-            self._seen[id(value)] = value, _hash([kind.encode(), *order(parts)])
-        return self._seen[id(value)][1]
-
-    def _parts(self, value: Any) -> Any:
-        """Return all that tells this value from others of its class."""
-        kind = type(value)
-        if kind in (list, tuple) or issubclass(kind, set | frozenset):
-            return value
-        if kind in (dict, MappingProxyType):
-            return [it for pair in value.items() for it in pair]
-        if issubclass(kind, type):
-            return value.__module__, value.__qualname__
-        if issubclass(kind, ModuleType):
-            return [value.__name__]
-        if kind is FunctionType:
-            return self._function_parts(value)
-        if kind is CodeType:
-            self.codes.append(value)
-            return value.co_code, value.co_consts, value.co_names, value.co_varnames
-        if kind in (property, functools.cached_property, staticmethod, classmethod):
-            return [getattr(value, it, None) for it in ("fget", "fset", "func", "__func__")]
-        if callable(value) and "__wrapped__" in getattr(value, "__dict__", ()):
-            return [value.__wrapped__]  # the rest of a cache or a compiler changes with use
-        is_installed = kind.__module__ not in (*self._own, "builtins", "__main__")
-        if is_installed and (name := self._library_objects(kind).get(id(value))):
-            return [name]
-        reduce = copyreg.dispatch_table.get(kind)
-        reduced = reduce(value) if reduce else value.__reduce_ex__(4)
-        if isinstance(reduced, str):
-            return [reduced]
-        return *reduced[:3], *(list(it or ()) for it in reduced[3:5])
-
-    def _function_parts(self, function: FunctionType) -> list[Any]:
-        home, attributes = function.__globals__.get("__name__"), vars(function)
-        cells = [it.cell_contents for it in function.__closure__ or ()]
-        if home in self._own or home == "__main__":
-            defaults = function.__defaults__, function.__kwdefaults__
-            return [function.__code__, defaults, cells, attributes]
-        if "__wrapped__" in attributes:  # a library's decorator, whose cells may be a cache
-            data = {x: it for x, it in attributes.items() if not callable(it)}
-            return [home, function.__code__.co_name, attributes["__wrapped__"], data]
-        return [home, function.__qualname__, cells]
+    bound: list[Any] = []
+    for it in ast.walk(statement):
+        if isinstance(it, ast.Name) and not isinstance(it.ctx, ast.Load):
+            bound.append(it.id)
+        else:
+            bound.append(getattr(it, "asname", None) or getattr(it, "name", None))
+    is_plain = isinstance(statement, ast.FunctionDef) and not statement.decorator_list
+    if is_plain and bound[0] not in uses.named:
+        kept = {bound[0], *_loaded_names(statement)}
+        return [it for it in bound if it in kept]
+    return bound
 
 
-def _is_importable_code(value: Any) -> bool:
-    return issubclass(type(value), FunctionType | type) and value.__module__ != "__main__"
+def _literals(statements: list[ast.stmt]) -> Iterator[tuple[str, Any]]:
+    """Yield the name and value of each assignment of a literal that has no mutable part."""
+    for it in statements:
+        match it:
+            case (
+                ast.Assign(targets=[ast.Name(id=name)], value=node)
+                | ast.AnnAssign(target=ast.Name(id=name), value=ast.expr() as node)
+            ):
+                with contextlib.suppress(ValueError, TypeError):
+                    value = ast.literal_eval(node)
+                    if not any(map(_is_mutable, _members(value))):
+                        yield name, value
 
 
-def _library_objects(kind: type) -> dict[int, str]:
-    """Return by id the name of each object of this class that its own library has."""
-    named = [(key, name.partition(":")[2]) for key, name in objects_in_modules(kind)]
-    return dict(sorted(named, reverse=True))
+def _is_mutable(literal: Any) -> bool:
+    return type(literal) in (dict, list, set) or any(map(_is_mutable, _members(literal)))
 
 
-def _hash(parts: list[bytes]) -> bytes:
-    return hashlib.sha256(b"".join(parts)).digest()
+def _members(value: Any) -> list[Any]:
+    if type(value) in (dict, MappingProxyType):
+        return [*value.keys(), *value.values()]
+    return [*value] if type(value) in (list, set, tuple) else []
+
+
+def _equals(value: Any, literal: Any) -> bool:
+    with contextlib.suppress(Exception):  # as when a list has been given an array
+        return type(value) is type(literal) and value == literal
+    return False
+
+
+def _holders_of_callers_code(module: ModuleType) -> Iterator[str]:
+    """Yield each global that is or directly holds a function or class of the script or notebook."""
+    for name, value in [*vars(module).items()]:
+        # `singledispatch` keeps its functions in `registry`.
+        held = vars(value).get("registry") if type(value) is FunctionType else value
+        if name != "__builtins__" and any(map(_is_callers_code, [value, *_members(held)])):
+            yield name
+
+
+def _is_callers_code(value: Any) -> bool:
+    if type(value) is FunctionType:
+        return value.__globals__.get("__name__") == "__main__"
+    if type(value) is not type or value.__module__ != "__main__":
+        return False
+    # The hook of an imported base runs again in a task, and may register the class there too.
+    bases = [it for it in value.__mro__[:-1] if it.__module__ != "__main__"]
+    return not any("__init_subclass__" in vars(it) for it in bases)
