@@ -53,10 +53,16 @@ def listed(counts: Mapping[str, int]) -> str:
     return ", ".join(words) or "none"
 
 
+def command(campaign: str, may_fail: Sequence[str], failures: Iterable[str]) -> str:
+    """Return the command that adds these entries to a campaign's `may_fail`."""
+    entries = ",".join([*may_fail, *failures])
+    return shlex.join(["carousel", "amend", campaign, "--may-fail", entries])
+
+
 def advice(campaign: str, may_fail: Sequence[str], failures: Iterable[str]) -> str:
     """Return the end of a failure's message, with the setting that would excuse these entries."""
-    entries = [*may_fail, *list(dict.fromkeys(failures))[:NAMED_AT_MOST]]
-    amend = shlex.join(["carousel", "amend", campaign, "--may-fail", ",".join(entries)])
+    added = list(dict.fromkeys(failures))[:NAMED_AT_MOST]
+    entries, amend = [*may_fail, *added], command(campaign, may_fail, added)
     return (
         "The output may be cut off. If it is harmless, excuse every such end with this line:"
         f"\n  may_fail = {json.dumps(entries, ensure_ascii=False)}"

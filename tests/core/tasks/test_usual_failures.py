@@ -1,5 +1,6 @@
 """A result commits only if its processes failed no more often than is usual for its revision."""
 
+import numpy as np
 import pytest
 
 from carousel.core.catalog import snapshot
@@ -7,7 +8,8 @@ from carousel.core.catalog.usual import Usual
 from carousel.core.durations import Durations
 from carousel.core.tasks.usual_failures import MAX_WAITING
 from carousel.protocol.commands import Amend, SettingsChange
-from carousel.protocol.worker import Cancel, Report
+from carousel.protocol.worker import Cancel, Report, Resources
+from carousel.sim import workers
 from carousel.sim.workers import Worker
 from tests.support.failing_pilots import fail_at_once, starts
 from tests.support.productions import Works
@@ -362,3 +364,38 @@ def test_one_host_does_not_fill_up_with_results_that_wait_for_a_second(failing):
     assert not any(pool.quarantined for pool in site.status().pools)
     site.until(lambda: site.status("reco").committed == 200, 400)
     assert len(site.runs) == 201
+
+
+@pytest.mark.parametrize("cores", [0, 1])
+@pytest.mark.parametrize("owner", ["production", "another"])
+@pytest.mark.parametrize("tasks", [1, 5])
+def test_in_a_full_pool_a_second_host_is_had_as_soon_as_a_first(
+    failing, monkeypatch, cores, owner, tasks
+):
+    monkeypatch.setattr(workers, "Resources", lambda: Resources(cores=2))
+
+    def wait_s(handled):
+        site = Site(tidy(1), pools={"grid": (20, 2)})
+        failing(lambda attempt, _: handled if attempt.campaign else {})
+        seconds = np.random.default_rng(0).uniform(600, 1_800, 1_000)
+        site.submit_as("production", "long", [[0]] * 1_000, seconds=seconds, cores=cores)
+        site.wait(3_000)
+        began_s = site.now
+        site.submit_as(owner, "reco", [[0]] * tasks, seconds=1, cores=cores)
+        site.until(lambda: site.catalog.campaign("reco").ended, 10_000)
+        assert not handled or len({it.worker for it in site.runs if it.attempt.campaign}) > 1
+        return site.now - began_s
+
+    assert wait_s(SET_UP) < 2 * wait_s({}) + 60
+
+
+def test_excusing_the_failures_ends_the_wait_for_a_second_host(failing):
+    site = Site(tidy(4), pools={"a": (1, 1), "b": (1, 1)})
+    failing(lambda attempt, _: SET_UP if attempt.campaign else {})
+    site.submit("long", each([3]), seconds=5_000, pools=["b"])
+    site.until(lambda: site.runs)
+    site.submit("reco", each(range(3)), may_fail=["grep:1"])
+    site.wait(400)
+    assert site.status("reco").why.commands == ["carousel amend reco --may-fail grep:1,which:1"]
+    site.command(Amend(campaign="reco", settings=SettingsChange(may_fail=["grep:1", "which:1"])))
+    site.until(lambda: site.status("reco").committed == 3, 60)

@@ -66,6 +66,9 @@ class TaskQueue(Backlog):
         self.deaths: dict[int, int] = {}  # task: workers that have died while they ran it
         self.failed_before = False  # under an earlier leader, and it has not been mended since
         self.appeals: dict[int, None] = {}  # parked tasks that wait for a host that works
+        # Set while results wait for a second host. The campaign then gets the next slot that is
+        # free on one, and this is called with that attempt.
+        self.on_second_host: Callable[[Run], None] | None = None
         self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
         self.held = self.count_held()  # how many wait for their owner, as last counted
         self.held_bytes = 0

@@ -395,6 +395,8 @@ class Dispatcher:
                 most = 1
             if given := self._attempts(queue, worker, most):
                 attempts += given
+                if queue.on_second_host:
+                    queue.on_second_host(worker.runs[given[0].attempt])
                 if kept_s < math.inf:
                     worker.fill_gap([one.attempt for one in given], self._context.now)
                 durable_first |= queue.find_inputs is not None

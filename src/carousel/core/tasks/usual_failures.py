@@ -45,7 +45,9 @@ class _Wait:
     runs: dict[Run, None] = field(default_factory=dict)
     host_due_at: float = math.inf  # by then a second host must have started an attempt
     placed: list[Run] = field(default_factory=list)  # the attempts given to other hosts
-    full: Host | None = None  # it is barred from the campaign, since it has so many of the results
+    has_repeated: bool = False  # a result was given up, so that a second host can run its task
+    wants_slot: bool = False  # the next that is free on a second host
+    barred: Host | None = None  # the first host, while it gets none of the campaign's tasks
 
 
 class UsualFailures:
@@ -140,9 +142,11 @@ class UsualFailures:
         context, queue, campaign = self._context, wait.queue, wait.queue.campaign
         usual = _list_of(campaign, wait.revision) or Usual({})
         wait.runs = {run: None for run in wait.runs if run.worker.runs.get(run.attempt) is run}
-        over = [run for run in wait.runs if usual.in_force or not _can_win(campaign, run)]
-        self._release(wait, over)
-        self._bar_full_host(wait, usual)
+        is_excused = usual.counts and not excuses.without(usual.counts, campaign.spec.may_fail)
+        is_over = usual.in_force or is_excused
+        self._release(wait, [run for run in wait.runs if is_over or not _can_win(campaign, run)])
+        if wait.wants_slot:  # `_awaits_host` says so anew, if that still holds
+            wait.wants_slot, queue.on_second_host = False, None
         if context.now >= wait.host_due_at or usual.in_force:
             unstarted = [run for run in wait.placed if run.started == NOT_STARTED]
             self._workforce.cancel(unstarted, only_waiting=True)
@@ -150,28 +154,37 @@ class UsualFailures:
         if usual.in_force or not (wait.runs or (queue.live and queue.at_work)):
             del self._waits[queue.id, wait.revision]
             context.timers.cancel(self._look, wait)
+            self._bar_first_host(wait, usual)
             return
         least_s, most_s = context.durations.usual_look_s, context.durations.stall_s
         pause_s = min(max(PAUSE_FRACTION * (context.now - wait.sampled_at), least_s), most_s)
         context.timers.set(context.now + pause_s, self._look, wait)
         if wait.runs and not self._awaits_workers():
             self._seek_samples(wait, usual)
-        elif wait.placed and wait.revision == campaign.revision:  # its only result runs again
+        elif (wait.has_repeated or wait.placed) and wait.revision == campaign.revision:
             self._awaits_host(wait, usual, self._pending(wait), may_repeat=False)
+        self._bar_first_host(wait, usual)
 
-    def _bar_full_host(self, wait: _Wait, usual: Usual) -> None:
-        """A worker that keeps too many results starts no task at all, of any campaign."""
-        campaign, is_full = wait.queue.id, len(wait.runs) >= MAX_WAITING
-        if is_full and len(usual.tasks) == SAMPLE_TASKS:  # so only a second host is lacking
+    def _bar_first_host(self, wait: _Wait, usual: Usual) -> None:
+        """Bar it while a task is kept for a second host, or while it has too many results."""
+        campaign = wait.queue.id
+        if wait.wants_slot or _is_full(wait, usual):
             host = self._workforce.hosts.get(usual.hosts[0])
             if host and campaign not in host.barred:
-                wait.full, host.barred[campaign] = host, math.inf
+                wait.barred, host.barred[campaign] = host, math.inf
                 self._workforce.recount()
-        elif wait.full:
-            if wait.full.barred.get(campaign) == math.inf:
-                del wait.full.barred[campaign]
+        elif wait.barred:
+            if wait.barred.barred.get(campaign) == math.inf:
+                del wait.barred.barred[campaign]
                 self._workforce.recount()
-            wait.full = None
+            wait.barred = None
+        if wait.wants_slot:
+            wait.queue.on_second_host = partial(self._got_slot, wait, usual)
+
+    def _got_slot(self, wait: _Wait, usual: Usual, run: Run) -> None:
+        run.is_appeal, wait.wants_slot, wait.queue.on_second_host = True, False, None
+        wait.placed.append(run)
+        self._bar_first_host(wait, usual)
 
     def _seek_samples(self, wait: _Wait, usual: Usual) -> None:
         """Wait for further samples, ask for one, or put the list in force with those it has."""
@@ -248,17 +261,30 @@ class UsualFailures:
         suited = (it for it in self._workforce.suited(queue) if it.host.name not in usual.hosts)
         others = list(islice(suited, MAX_COMPARED))
         able = [w for w in others if w.usable and w.load <= w.most and w.has(queue.needs, w.taken)]
+        has_free_slot = any(it.load < it.slots for it in able)
         if elsewhere:
             is_queued = all(run.worker.load > run.worker.slots for run in elsewhere)
-            if is_queued and any(it.load < it.slots for it in able):  # that would start it sooner
+            if is_queued and has_free_slot:  # that would start it sooner
                 self._workforce.cancel(elsewhere, only_waiting=True)
             return True
-        if able and self._dispatcher.may_place(queue):
+        if others and self._dispatcher.may_place(queue):
             if not queue.ready_tasks():
                 self._run_again(wait, [next(iter(wait.runs))])
-            run = self._dispatcher.place_on(queue, min(able, key=partial(_rank, queue)))
-            wait.placed += [run] if run else []
+                wait.has_repeated = True
+            if has_free_slot:
+                run = self._dispatcher.place_on(queue, min(able, key=partial(_rank, queue)))
+                wait.placed += [run] if run else []
+            else:
+                wait.wants_slot = bool(usual.hosts) and (wait.has_repeated or _is_full(wait, usual))
         return bool(others) or self._workforce.may_lack_workers_of(queue)
+
+
+def _is_full(wait: _Wait, usual: Usual) -> bool:
+    """Say whether only a second host is lacking, and the first should run no more meanwhile.
+
+    A worker that keeps too many results starts no task at all, of any campaign.
+    """
+    return len(wait.runs) >= MAX_WAITING and len(usual.tasks) == SAMPLE_TASKS
 
 
 def _rank(queue: TaskQueue, worker: Worker) -> tuple[bool, float]:

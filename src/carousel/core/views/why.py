@@ -32,6 +32,7 @@ from carousel.core.views.observed import Observed
 from carousel.core.views.peers import absence
 from carousel.core.views.rivals import MAX_RIVALS
 from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed, has_work, only_waits_to_store
+from carousel.protocol import excuses
 from carousel.protocol.status import Why
 from carousel.protocol.tape import count_places
 from carousel.units import count, duration, size
@@ -260,12 +261,19 @@ def _by_usual_list(queue: TaskQueue) -> Why | None:
     """Once no open task is left that runs, or that could."""
     revision, runs = queue.campaign.revision, (run for its in queue.runs.values() for run in its)
     usual = queue.campaign.facts.usual.get(revision)
-    if not usual or usual.in_force or not 0 < queue.open_tasks <= len(queue.runs):
+    if not usual or usual.in_force:
+        return None
+    if not (queue.on_second_host or 0 < queue.open_tasks <= len(queue.runs)):
         return None
     if not all(run.awaits_list or run.started == NOT_STARTED for run in runs):
         return None
-    message = "a process failed in each result, and a second host must show if that is usual"
-    return Why(limit="slots", message=message)
+    message = (
+        f"each result had {excuses.listed(usual.counts)}, and a second host must show if that is "
+        "usual. To end the wait, excuse those failures"
+    )
+    spec = queue.campaign.spec
+    excuse = excuses.command(spec.name, spec.may_fail, usual.counts)
+    return Why(limit="slots", message=message, commands=[excuse])
 
 
 def _by_hung(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
