@@ -239,6 +239,9 @@ def redo(
     ] = None,
     task: Annotated[list[str] | None, typer.Option(help="Or this task's; repeatable.")] = None,
     from_file: TasksFileOption = None,
+    doubtful: Annotated[
+        bool, typer.Option("--doubtful", help="Or those that an alarm says may be cut off.")
+    ] = False,
     missing_inputs: Annotated[
         bool, typer.Option("--missing-inputs", help="Or, for a step, the inputs that are gone.")
     ] = False,
@@ -252,13 +255,14 @@ def redo(
     Without a new command, it uses the campaign's current one.
     """
     names = _task_names(task, from_file)
-    if (revision is not None) + (names is not None) + missing_inputs != 1:
+    if (revision is not None) + (names is not None) + doubtful + missing_inputs != 1:
         raise BadInput("say which outputs are bad: either --revision, or --task or --from-file")
     change = commands.Redo(
         campaign=campaign,
         name=name,
         revision=revision,
         tasks=names,
+        doubtful=doubtful,
         missing_inputs=missing_inputs,
         command=_checked(command, script),
         dry_run=dry_run,

@@ -21,6 +21,7 @@ from carousel.core.campaigns import reach
 from carousel.core.campaigns.controls import require_at_most
 from carousel.core.campaigns.reach import Part
 from carousel.core.campaigns.redo import Named
+from carousel.core.catalog import doubts
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import (
@@ -45,6 +46,8 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
     parent, redos = leading.catalog.campaign(command.campaign), leading.engine.redos
     async with leading.redo_lock:  # a repeat waits for the first, and then finds it done
         named = None
+        if command.doubtful:
+            command = _with_doubtful_tasks(command, parent)
         if command.tasks is not None:
             named = await caller.awaits(_find(leading, parent, command.tasks))
         repeat, known = redos.repeat(command, named), len(leading.catalog.campaigns)
@@ -63,6 +66,14 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
         return await leading.leader.ask(answer, command.name if is_linked else head.name, repeat)
     await leading.leader.confirm()
     return repeat
+
+
+def _with_doubtful_tasks(command: Redo, parent: Campaign) -> Redo:
+    if command.tasks is not None:
+        raise BadInput("name either some tasks or the doubtful outputs to redo")
+    if not (names := doubts.task_names(parent.root)):
+        raise Conflict(f"{parent.name} has no doubtful output: name a revision or some tasks")
+    return replace(command, doubtful=False, tasks=names)
 
 
 @contextmanager

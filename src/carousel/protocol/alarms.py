@@ -19,6 +19,7 @@ CampaignAlarmKind = Literal[
     "redo_unfinished",
     "files_not_taken_in",
     "outputs_cramped",
+    "outputs_doubtful",
     "outputs_lost",
     "outputs_not_found",
     "outputs_outdated",

@@ -253,6 +253,7 @@ class Redo(Command, frozen=True, kw_only=True):
     name: Name
     revision: int | None = None  # those that this revision made,
     tasks: list[str] | None = None  # or these,
+    doubtful: bool = False  # or those that the alarm `outputs_doubtful` counts,
     missing_inputs: bool = False  # or, for a step, whatever makes again the inputs that are gone
     command: Argv | None = None  # none: the campaign's current command
     replace_superseded: bool = False  # only read, from stored catalogs; it has no effect

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from carousel.core.catalog import snapshot
+from carousel.core.catalog import doubts, snapshot
 from carousel.core.catalog.usual import Usual
 from carousel.core.durations import Durations
 from carousel.core.tasks.usual_failures import MAX_WAITING
@@ -399,3 +399,61 @@ def test_excusing_the_failures_ends_the_wait_for_a_second_host(failing):
     assert site.status("reco").why.commands == ["carousel amend reco --may-fail grep:1,which:1"]
     site.command(Amend(campaign="reco", settings=SettingsChange(may_fail=["grep:1", "which:1"])))
     site.until(lambda: site.status("reco").committed == 3, 60)
+
+
+def shortened_by_a_late_host(failing, dropped):
+    """Return a site at which `reco` has run out, and how many tasks committed before that host."""
+    site = Works(pools={"grid": (1, 1), "late": (1, 1)})
+    site.set_pool("late", False)
+    first = site.nodes.workers[0].host
+    failing(lambda attempt, host: dropped if host == first and not attempt.campaign else {})
+    site.head("reco")
+    site.step("skim", "reco", {})
+    site.until(lambda: usual(site) == dropped)
+    site.set_pool("late", True)
+    site.until(lambda: usual(site) == {})
+    early = site.status("reco").committed - 1  # the late host's first has just committed
+    site.until(lambda: site.catalog.campaign("skim").ended)
+    return site, early
+
+
+def doubts_of(site):
+    return [it for it in site.status().alarm_details if it.kind == "outputs_doubtful"]
+
+
+def test_outputs_from_before_a_list_was_shortened_hold_their_campaign_until_a_redo(failing):
+    site, early = shortened_by_a_late_host(failing, {"gzip:1": 1})
+    site.fail_over()
+    site.wait(60)
+    [alarm] = doubts_of(site)
+    assert early and alarm.message.startswith(f"{early} outputs of reco may be cut off")
+    assert [site.status(name).ending for name in ("reco", "skim")] == ["held", "held"]
+    names = doubts.task_names(reco := site.catalog.campaign("reco"))
+    site.redo("reco", reco.tasks.rows_named(names))
+    site.until(lambda: site.status("skim").ending == "complete")
+    assert len(names) == site.status("fix").committed == early and not doubts_of(site)
+
+
+def test_excusing_the_dropped_failure_ends_that_hold(failing):
+    site, _ = shortened_by_a_late_host(failing, {"nvidia-smi:9": 1})
+    assert doubts_of(site)[0].commands[1].endswith(",nvidia-smi:9")
+    site.amend("reco", may_fail=["nvidia-smi:9"])
+    assert site.status("skim").ending == "complete" and not doubts_of(site)
+
+
+def test_a_result_that_passed_the_longer_list_in_the_same_step_does_not_commit(failing):
+    site = Site(tidy(12), pools={"grid": (1, 1), "late": (1, 1)})
+    site.set_pool("late", False)
+    bad = site.nodes.workers[0]
+    failing(lambda _, host: CUT if host == bad.host else SET_UP)
+    site.submit("reco", each(range(12)))
+    site.until(lambda: usual(site) == CUT)
+    site.until(lambda: len(site.runs) == 5)
+    site.set_pool("late", True)
+    site.until(lambda: usual(site) == SET_UP)
+    assert site.runs[4].end_s == site.runs[5].end_s == site.now
+    site.until(lambda: not site.status("reco").open)
+    reco = site.catalog.campaign("reco")
+    cut = {run.attempt.attempt for run in site.runs if run.worker is bad}
+    committed = {f"t{task}" for task in range(12) if reco.attempt[task] in cut}
+    assert committed == set(doubts.task_names(reco))

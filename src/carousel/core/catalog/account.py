@@ -5,6 +5,7 @@ from collections.abc import Iterable
 import numpy as np
 from msgspec.structs import replace
 
+from carousel.core.catalog import doubts
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
@@ -71,6 +72,10 @@ def fold(catalog: Catalog, status: Status) -> None:
             elif row.ended:
                 message = f"revision {revision} was withdrawn, and its redo is being worked out"
                 row.keep_open("queued", Why(limit="none", message=message))
+        if alarm := doubts.alarm(campaign):
+            alarms.append(alarm)
+            if row.ended:
+                _hold(row, alarm)
         if facts.spared_floor and campaign.spec.intermediate:
             alarms.append(_outputs_spared(campaign.name))
         if campaign.root.supplies:
@@ -88,12 +93,15 @@ def fold(catalog: Catalog, status: Status) -> None:
             alarms += [alarm] * (alarm.subject == campaign.name)
             reading = any(it.manifests_unread for it in campaign.family)  # `resume` follows that
             if row.state in ("done", "cancelled", "delivering", "held", "idle") and not reading:
-                commands = list(alarm.commands)
-                why = Why(limit="owner", message=alarm.message, commands=commands, blocked=True)
-                row.keep_open("held", why)
+                _hold(row, alarm)
         if not row.ended and row.forecast_at is None:
             row.no_forecast = _no_forecast(row)
     status.add_alarms(alarms)
+
+
+def _hold(row: CampaignStatus, alarm: Alarm) -> None:
+    why = Why(limit="owner", message=alarm.message, commands=[*alarm.commands], blocked=True)
+    row.keep_open("held", why)
 
 
 def _no_forecast(row: CampaignStatus) -> str:
@@ -152,7 +160,7 @@ def _delivered(campaign: Campaign, void: Ints) -> int:
 
 def is_final(root: Campaign) -> bool:
     """Whether it will make no other outputs unless its owner acts. Deliveries do not count."""
-    if not all(member.ended and not member.facts.half_redone for member in root.family):
+    if any(not it.ended or it.facts.half_redone or doubts.alarm(it) for it in root.family):
         return False
     follows = root.step and root.facts.phase != Phase.CANCELLED and not _is_sample(root)
     return is_final(root.step.parent) if root.step and follows else True

@@ -90,6 +90,8 @@ class Facts(msgspec.Struct, weakref=True):
     delivered: int = 0
     failures: int = 0
     usual: dict[int, Usual] = {}  # by revision
+    # For each time that a list in force was shortened: the committed tasks, and what it dropped.
+    doubts: list[tuple[bytes, dict[str, int]]] = []
     failure_groups: dict[str, dict[str, FailureGroup]] = {}  # by "cause", "host" and "cartridge"
     decisions: list[Decision] = []
     unreadable: str = ""  # why tasks were last held for an input

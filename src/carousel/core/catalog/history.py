@@ -78,4 +78,6 @@ def note_usual(campaign: Campaign, record: r.UsualChanged) -> None:
         what = f"usual failures of revision {record.revision}: {excuses.listed(usual.counts)}"
         if dropped := usual.excess(allowed):
             what += f"; tasks that committed before now may have had {excuses.listed(dropped)}"
+            if len(tasks := np.flatnonzero(campaign.made_by(record.revision))):
+                campaign.facts.doubts.append((r.pack(tasks), dropped))
         decided(campaign, record, what)

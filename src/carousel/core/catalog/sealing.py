@@ -22,7 +22,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.catalog import columns
+from carousel.core.catalog import columns, doubts
 from carousel.core.catalog.bulk import LARGE_ROWS, SEARCHED_INPUTS, among
 from carousel.core.catalog.campaign import Campaign, Facts
 from carousel.core.catalog.records import Phase, TaskState
@@ -82,7 +82,8 @@ def _is_alone_and_final(campaign: Campaign) -> bool:
     facts = campaign.facts
     linked = len(campaign.family) > 1 or campaign.readers or campaign.supplies or campaign.waiting
     redone = campaign.redone_total or facts.redo_forgotten or facts.collects
-    return _is_final(facts) and not (linked or redone or campaign.spec.intermediate)
+    is_held = doubts.alarm(campaign)
+    return _is_final(facts) and not (linked or redone or is_held or campaign.spec.intermediate)
 
 
 def _is_provided_for(campaign: Campaign, tally: Counts) -> bool:

@@ -63,14 +63,21 @@ class UsualFailures:
         self._queues, self._workforce, self._dispatcher = parts
         self._workforce.screen = self._screen
         self._waits: dict[tuple[int, int], _Wait] = {}  # by campaign and revision
+        self._has_shortened = False  # a list that was in force, during this screen
 
     def _screen(self, worker: Worker, results: list[Result]) -> list[Result]:
         """Return the results that do not wait. The unusual ones among them can no longer win."""
-        return [
+        passed = [
             replace(it, log_tail="") if it.log_tail else it  # it stays out of the log of commits
             for it in results
             if it.handled is None or not self._must_wait(worker, it)
         ]
+        if self._has_shortened:  # results that passed the longer list must not commit after it
+            self._has_shortened = False
+            for sender, its in [*self._workforce.offered(), (worker, passed)]:
+                for result in [it for it in its if it.handled]:
+                    self._must_wait(sender, result)
+        return passed
 
     def _must_wait(self, worker: Worker, result: Result) -> bool:
         campaign, counts = self._context.catalog.campaigns[result.campaign], result.handled or {}
@@ -98,6 +105,7 @@ class UsualFailures:
     ) -> Usual:
         before = _list_of(campaign, result.revision) or Usual(counts)
         usual = before.with_sample(counts, result.task, host, result.attempt)
+        self._has_shortened |= before.in_force and usual.counts != before.counts
         self._record(campaign, result.revision, usual)
         return usual
 

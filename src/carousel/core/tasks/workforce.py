@@ -207,6 +207,10 @@ class Workforce:
         self._forget(run)
         self._ended(run, ended)
 
+    def offered(self) -> list[tuple[Worker, list[Result]]]:
+        """Return the results that have passed the screen in this step, and are yet to commit."""
+        return self._offers.copy()
+
     def put_off(self, run: Run) -> None:
         """Free the slot of an attempt whose result waits. That counts as no success yet."""
         if run.in_slot:

@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import compress, islice
 from typing import Any
 
-from carousel.core.catalog import account
+from carousel.core.catalog import account, doubts
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
@@ -118,7 +118,7 @@ class Census:
     def _unfinished_state(self, campaign: Campaign) -> CampaignState | None:
         facts = campaign.facts
         if campaign.ended:
-            if facts.half_redone or forgotten_redo(campaign):
+            if facts.half_redone or forgotten_redo(campaign) or doubts.alarm(campaign):
                 return "held"
             if self._is_delivering(campaign):
                 return "delivering"
