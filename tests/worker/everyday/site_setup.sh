@@ -1,0 +1,2 @@
+source "$SOFT/setup.sh"
+reco {input} > {output}/reco.txt
