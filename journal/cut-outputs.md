@@ -88,6 +88,57 @@ The leader's part is one record for each revision with no usual failure, and a f
 On a real cluster the 32 faults ran as 32 campaigns of four tasks, on one host that had the fault and one that did not, with all coordinators killed once. All 128 tasks committed whole outputs, and each list was right.
 About 50 seeds of the random fault trials also ran with a failed process in every result, and each finished with no broken promise.
 
+## What a tester found
+
+A model that had not written the rule wrote 30 sound scripts after it had read the manual, and before it had read the code or the tests.
+They use conda, micromamba, a venv, Lmod, ROOT, CDO and NCO, GNU parallel, Java, make, git, tcsh, tar, awk and Python.
+Each ran as a campaign of 12 tasks on a real cluster with two hosts. The inputs had 40 to 60,000 rows, and a third of them had no flagged row.
+
+| scripts, of 30 | 0.5.0, one run | now, two runs |
+| --- | --- | --- |
+| no attempt fails | 29 | 22 |
+| some attempts fail by a race, and use retries | 1 | 2 |
+| tasks are held until a `may_fail` line is added | 0 | 6 |
+
+| script | entry | tasks that need it |
+| --- | --- | --- |
+| `awk ... \| head -3` | `awk:PIPE` | 7 of 12 |
+| `tar -tzf sandbox \| head -1` | `tar:PIPE` | 12 |
+| `cp *.log {output} \|\| true` | `cp:1` | 4 |
+| `zcat \| grep -c` under Python's `shell=True` | `sh:1` | 4 |
+| a loop that tries a download again | its program's status | 3 |
+| `if zgrep -q` | `zgrep:1`, `gzip:2` | 7 |
+| `ncdump -h \| grep -q` | `ncdump:PIPE` | none: 2 and 4 attempts failed |
+| a monitor loop whose `sleep` is killed first | `bash:143` | at random, as on 0.5.0, where it held one task |
+
+Each printed line worked. `zgrep` took two rounds, since its two failures come in different tasks. Nine scripts had a usual list, of one to three entries, and conda and micromamba had none.
+So the contract costs one sound script in five a line. That is its price, and no excuse was added: each would also cover a faulty twin.
+
+**`echo "$text" | head` stays as it is.** Bash writes each line by itself, so a reader can leave before the last. Under a load of about 70, 2 of 200 tasks had a failed attempt with 300 lines before `head -3`.
+Six other forms of `echo` and `printf`, with 1 to 5,000 lines, had none in 1,200. `git log | head -1` had 11 in 200. No task was held.
+Such a stage has the same processes and statuses as `{ echo "$text"; echo a > out; } | head`, which loses a file.
+
+**What held.** No cut output committed, and nothing hung, in these scenes on real processes: one, two and nine tasks on one slot and on two hosts; a quick bad host beside a slow good one;
+a failover, a restore, a restarted storage node and `amend` while results waited; a worker that was ended, drained or killed with results; redo, steps, `function` and `map`; an open campaign; a buffer of two files; and an upgrade from 0.5.0 in mid-campaign.
+600 tasks took 9 s with a failing probe, and 9 s without. A one-task campaign with a cut input committed, as the next section says.
+
+**Three faults were found, and mended.**
+
+1. [A bad host that was alone at the start](bugs/lone-bad-host-commits-in-silence.md) committed 7 cut outputs of 30, and `wait` exited with 0.
+2. A one-task request waited the whole hour in a full pool if it declared `cores`. The leader looked for a worker with free cores once a second, and the production took them within the step.
+   Without `cores`, the second run queued on one worker. Now the first host is barred until the dispatcher has given the campaign the next slot elsewhere, ahead of others.
+3. A `may_fail` that excused the whole list did not free the waiting results. It does now, and `why` prints that command.
+
+The table has the seconds until a request of one 1 s task ends. The simulated pool has 20 hosts of two slots, and is full of tasks of 10 to 30 minutes.
+
+| request | no failed process | a failing probe, before | now |
+| --- | --- | --- | --- |
+| with `cores` | 21 | 3,639 | 22 |
+| without, of another owner | 341 | 907 | 445 |
+| without, of the production's owner | 687 | 1,461 | 1,120 |
+
+If the first host is idle and every other runs a long task, the wait still lasts up to an hour. An idle host may be idle because it is bad.
+
 ## What no rule can decide
 
 Each proof is a pair of tasks, one faulty and one sound, that give a worker the same observations. A rule sees only observations, so it treats both alike.
@@ -105,5 +156,6 @@ So "no fault commits" holds for faults that end a process, or that the worker it
 ## Tests
 
 `tests/worker/test_real_faults.py` has the 32 faults, and `test_bash_rules.py` the open cases with their twins. `tests/core/tasks/test_usual_failures.py` has the learning, and `tests/cli/test_usual_failures.py` a real cluster.
+`tests/worker/test_everyday_scripts.py` has 23 of the tester's scripts. Six others need more software, and the monitor loop races even by hand.
 
 Commit `bd6a3b5d` has the deleted design: `worker/writes.py`, `watching.py` and `root_prompt.py`.

@@ -182,6 +182,7 @@ SOUND = [
     "bash -c 'cat absent 2> >(grep -v absent >&2) || true'",
     f"grep absent /dev/null & {REAPED}; ls",
     "echo 'cat absent || (exit 1) || x=$(false) || : | (exit 1) || :' > s; bash s & sh s & wait",
+    "bash -c 'head -c 1 <<EOF\n$(seq 100000)\nEOF'",
     "mkfifo f; yes > f & head -n 1 f; wait",
     "x=$( (false) || /bin/false || true ); g() { /bin/false || (exit 1) || true; }; g & wait",
     "cat absent </dev/null || (exit 1) </dev/null || true",
