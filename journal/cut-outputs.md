@@ -156,6 +156,6 @@ So "no fault commits" holds for faults that end a process, or that the worker it
 ## Tests
 
 `tests/worker/test_real_faults.py` has the 32 faults, and `test_bash_rules.py` the open cases with their twins. `tests/core/tasks/test_usual_failures.py` has the learning, and `tests/cli/test_usual_failures.py` a real cluster.
-`tests/worker/test_everyday_scripts.py` has 23 of the tester's scripts. Six others need more software, and the monitor loop races even by hand.
+`tests/worker/test_everyday_scripts.py` has 23 of the tester's scripts. Six others need more software, and the monitor loop has a race of its own.
 
 Commit `bd6a3b5d` has the deleted design: `worker/writes.py`, `watching.py` and `root_prompt.py`.

@@ -1,6 +1,6 @@
 # A bad host that was alone at the start committed cut outputs in silence
 
-**Found** by a model tester, before any release had the usual list. One host cut each input, and the script dropped `zcat`'s status. A good host joined 4 s after the submission.
+**Found** by a model tester, before any release had the usual list. One host cut each input, and the script dropped `zcat`'s status. A good host joined a few seconds after the submission.
 7 of 30 outputs were cut, there was no alarm, and `wait` exited with 0.
 
 **Cause.** With one host, [the usual list](../cut-outputs.md) comes into force from that host's tasks, and so had `gzip:1`. The good host's first result shortened the list.

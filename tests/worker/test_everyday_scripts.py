@@ -1,4 +1,4 @@
-"""Sound scripts in the style of real payloads, written by a model that had not read the rule's code.
+"""Sound scripts in the style of real payloads. A model wrote them before it read the rule's code.
 
 Each runs on inputs that differ. journal/cut-outputs.md has the figures, with seven more scripts.
 """

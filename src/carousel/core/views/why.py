@@ -269,7 +269,7 @@ def _by_usual_list(queue: TaskQueue) -> Why | None:
         return None
     message = (
         f"each result had {excuses.listed(usual.counts)}, and a second host must show if that is "
-        "usual. To end the wait, excuse those failures"
+        "usual. If it is harmless, excuse it to end the wait"
     )
     spec = queue.campaign.spec
     excuse = excuses.command(spec.name, spec.may_fail, usual.counts)
