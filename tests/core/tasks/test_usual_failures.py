@@ -457,3 +457,33 @@ def test_a_result_that_passed_the_longer_list_in_the_same_step_does_not_commit(f
     cut = {run.attempt.attempt for run in site.runs if run.worker is bad}
     committed = {f"t{task}" for task in range(12) if reco.attempt[task] in cut}
     assert committed == set(doubts.task_names(reco))
+
+
+def test_a_steps_own_doubtful_outputs_are_named_as_its_tasks_are(failing):
+    site = Works(pools={"grid": (1, 1), "late": (1, 1)})
+    site.set_pool("late", False)
+    first = site.nodes.workers[0].host
+    failing(lambda attempt, host: CUT if host == first and attempt.campaign else {})
+    site.head("reco")
+    site.finish("reco")
+    site.step("skim", "reco", {})
+    site.until(lambda: usual(site, "skim") == CUT)
+    site.set_pool("late", True)
+    site.until(lambda: site.status("skim").ending == "held")
+    names = doubts.task_names(site.catalog.campaign("skim"))
+    site.redo("skim", list(map(int, names)))
+    site.until(lambda: site.status("skim").ending == "complete")
+    assert site.status("skim").redone == len(names) > 0
+
+
+def test_a_cancelled_campaigns_doubtful_outputs_can_still_be_excused(failing):
+    site = Works(pools={"grid": (1, 1), "late": (1, 1)})
+    site.set_pool("late", False)
+    failing(lambda _, host: SET_UP if host == site.nodes.workers[0].host else {})
+    site.head("reco")
+    site.until(lambda: usual(site) == SET_UP)
+    site.set_pool("late", True)
+    site.until(lambda: doubts_of(site))
+    site.tell("reco", "cancel")
+    site.amend("reco", may_fail=["which:1"])
+    assert site.status("reco").ending == "incomplete" and not doubts_of(site)
