@@ -1146,3 +1146,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [scan-at-manager-lists-one-data-server](scan-at-manager-lists-one-data-server.md) | A scan at an XRootD manager listed only one data server, and exited with 0 |
 | [broken-host-is-still-believed](broken-host-is-still-believed.md) | A host that worked and then broke gets sound tasks held |
 | [new-leader-holds-sound-task](new-leader-holds-sound-task.md) | After a failover, bad hosts get a sound task held |
+| [lone-bad-host-commits-in-silence](lone-bad-host-commits-in-silence.md) | A bad host that was alone at the start committed cut outputs in silence |
