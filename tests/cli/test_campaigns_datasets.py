@@ -63,6 +63,13 @@ def test_a_shared_file_of_another_dataset_mixes_nothing(carousel):
     assert "task '0' of own" in head(carousel, "own", LABELLED, status=2, tasks=rows)
 
 
+@pytest.mark.parametrize("shared", [{}, {"shared": "/a/a4"}])
+def test_a_table_of_all_pairs_between_two_datasets_has_none(carousel, shared):
+    pairs = [f"{a}{b},/a/a{a} {a}{b},/b/b{b}" for a in range(2) for b in range(2)]
+    rows = table(carousel, "pairs", " ".join(["task,file", *pairs]))
+    assert "both 'a' and 'b'" in head(carousel, "pairs", LABELLED, status=2, tasks=rows, **shared)
+
+
 def test_a_sum_over_all_datasets_has_none(carousel):
     head(carousel, "each", datasets="*")
     assert "joins all" in step(carousel, "all", "each", LABELLED, status=2, group_by="all")

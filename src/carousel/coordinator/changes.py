@@ -131,13 +131,15 @@ async def _resolve(
         destination.check(spec.destination)
     if spec.outputs_of:
         await asyncio.to_thread(preparation.check_payload, spec, (), lenient)
+        record.dataset_edition = leading.catalog.files.datasets.edition
         if spec.name not in known:
             await _review_step(leading, record, spec.outputs_of, new)
-        await steps.write_tasks(leading.catalog, spec.name, spec.outputs_of, new, tasks)
+        await steps.write_tasks(leading.catalog, record, spec.outputs_of, new, tasks)
         return Submitted(accepted=True, outcome=Outcome(changed=False, message="")), record
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
     try:
         work = submission, lenient, spec.name not in known, [tasks, unknown, left]
+        record.dataset_edition = await leading.dataset_edition()
         found = await leading.ask_about_upload(preparation.resolve_tasks, upload, *work)
     finally:
         leading.uploads.settle(unknown)

@@ -85,6 +85,11 @@ class LeaderContext:
             self._archive = len(blobs), await asyncio.to_thread(self.archives.at, blobs)
         return self._archive[1]
 
+    async def dataset_edition(self) -> int:
+        """Return the edition that a question to the archive sees, if no `await` comes between."""
+        await self.archive()
+        return self.catalog.files.datasets.edition
+
     async def ask_archive(
         self, rows: int, work: Callable[[Archive, *Arguments], B], *arguments: *Arguments
     ) -> B:

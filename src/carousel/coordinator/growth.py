@@ -138,13 +138,14 @@ async def _extend(
 ) -> tuple[str, str]:
     with leading.scratch() as path:
         work = _patterns_of(campaign.facts.declared), campaign.longest.inputs, since, path
+        edition = await leading.dataset_edition()
         awaited = await leading.ask_archive(0, _write_piece, *work)
         left_out = f"{campaign.name} has files that wait for a shared input: {awaited}"
         if not path.exists() or (whole and awaited):
             return "", left_out * bool(awaited)
         blob, piece = await leading.publish(path, tables.MappedTasks)
     await asyncio.to_thread(campaign.longest.plus, piece)  # the first may copy the list
-    outcome = await leading.leader.ask(leading.engine.extend, campaign, blob, piece)
+    outcome = await leading.leader.ask(leading.engine.extend, campaign, blob, piece, edition)
     return outcome.message, left_out * bool(awaited)
 
 

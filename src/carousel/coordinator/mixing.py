@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 import polars as pl
+from numpy.typing import NDArray
 
 from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import TaskBatch
@@ -104,6 +105,10 @@ def _why_it_mixes(head: Link, link: Link, inventory: Datasets) -> str:
         return f'{name} joins all datasets: give it group_by = "dataset"'
     if reading.group_by == "input" and _splits_a_file(tasks):
         return f'{name} joins the datasets that share a file: give it group_by = "dataset"'
+    if _joins_by_dataset(reading) and not tasks.datasets:
+        edition = link.declared.dataset_edition or 0
+        if (split := inventory.split_since(edition, _first_files(tasks))) is not None:
+            return f"{name} joins files of {split!r}, which the inventory has since split"
     if reading.with_raw and tasks.datasets and not link.declared.strict_inputs:
         return f"{name} is from an earlier release, and does not carry its task table's datasets"
     return ""
@@ -127,17 +132,16 @@ def _why_head_is_mixed(head: Link, inventory: Datasets) -> str:
         "its task table"
     )
     groups = patterns and (patterns.bytes_per_task or (patterns.files_per_task or 1) > 1)
-    if head.declared.unmixed or (patterns and (patterns.of == "datasets" or not groups)):
-        return ""
-    if patterns and head.is_open:
+    unmixed = head.declared.unmixed or (patterns and (patterns.of == "datasets" or not groups))
+    if patterns and head.is_open and not unmixed:
         return f"{name} is open, and may group new files of two datasets. {remedy}"
-    if tasks.single:
+    edition = head.declared.dataset_edition or 0
+    if tasks.single or (unmixed and inventory.split_since(edition, tasks.inputs) is None):
         return ""
     numbers, counts = inventory.numbers(np.asarray(tasks.inputs)), np.diff(tasks.offsets)
     firsts = numbers[tasks.offsets[:-1]].repeat(counts)
     odd = np.flatnonzero(numbers != firsts)
-    # A further file that several tasks read counts as shared, like a calibration.
-    odd = odd[np.isin(tasks.inputs[odd], _unshared(tasks))] if len(odd) else odd
+    odd = odd[~_are_shared(tasks, head.declared.arity, odd)] if len(odd) else odd
     for place in odd[:1].tolist():
         task = tasks.names[int(tasks.offsets.searchsorted(place, "right")) - 1]
         one, other = inventory.names[firsts[place]], inventory.names[numbers[place]]
@@ -145,10 +149,16 @@ def _why_head_is_mixed(head: Link, inventory: Datasets) -> str:
     return ""
 
 
-def _unshared(tasks: TaskBatch) -> Ints:
-    """Return the inputs that are not shared: those of one task, and those that lead a task."""
-    files = pl.Series(np.asarray(tasks.inputs))
-    return np.append(files.filter(files.is_unique()).to_numpy(), _first_files(tasks))
+def _are_shared(tasks: TaskBatch, arity: Arity | None, places: Ints) -> NDArray[np.bool_]:
+    """Say which of these inputs, none of which leads its task, are shared files. A task list does
+    not mark those. A rule gives any other file to only one task, but a table may give it to many.
+    """
+    files = pl.DataFrame({"file": np.asarray(tasks.inputs)})
+    readers = files.select(pl.len().over("file")).to_series().to_numpy()[places]
+    fewest = max(tasks.count, 2) if arity and not arity.by_rule else 2
+    shared = (readers >= fewest) & ~np.isin(tasks.inputs[places], _first_files(tasks))
+    within = places - tasks.offsets[tasks.offsets.searchsorted(places, "right") - 1]
+    return np.asarray(shared | (within >= arity.most) if arity else shared)
 
 
 def _first_files(tasks: TaskBatch) -> Ints:

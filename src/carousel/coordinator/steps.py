@@ -17,6 +17,7 @@ from carousel.coordinator.mixing import chain_to
 from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.records import Declared
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints, ranges
 from carousel.core.catalog.succession import chain_of, through
@@ -36,16 +37,17 @@ OUTPUTS_MEASURED = 10_000
 
 
 async def write_tasks(
-    catalog: Catalog, name: str, reading: Reading, new: Mapping[str, Candidate], path: Path
+    catalog: Catalog, step: Declared, reading: Reading, new: Mapping[str, Candidate], path: Path
 ) -> None:
     """Write the tasks that a step declares: none, unless it reads tape too. `new` has the campaigns
     that come earlier in the same submission.
     """
     table = TASKS_SCHEMA.empty_table()
     if reading.with_raw and (parent := _raw_tasks(catalog, reading.campaign, new)) is not None:
-        is_new = name not in catalog.campaign_ids
-        strict_inputs = is_new or catalog.campaign(name).facts.declared.strict_inputs
-        rules = catalog.files.datasets, strict_inputs
+        if step.spec.name in catalog.campaign_ids:  # a repeat gets the same tasks
+            step = catalog.campaign(step.spec.name).facts.declared
+        inventory, edition = catalog.files.datasets, step.dataset_edition
+        rules = inventory if edition is None else inventory.as_of(edition), step.strict_inputs
         table = await asyncio.to_thread(raw.task_list, parent, reading, *rules)
     await asyncio.to_thread(tables.write, table, path)
 

@@ -207,10 +207,11 @@ class Engine(Generic[S]):
         campaign: Campaign,
         blob: str,
         piece: TaskBatch,
+        dataset_edition: int = 0,
     ) -> None:
         """Append tasks to an open campaign's list."""
         with self._answering(now, request):
-            self._growth.extend(request, campaign, blob, piece)
+            self._growth.extend(request, campaign, blob, piece, dataset_edition)
 
     def command(
         self, now: float, request: int, command: Command, tasks: Tasks | None = None

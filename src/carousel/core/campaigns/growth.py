@@ -32,7 +32,9 @@ class Growth:
         self._context, self._scheduler, self._intake = context, scheduler, intake
         self._waiters: list[_Waiter] = []
 
-    def extend(self, request: int, campaign: Campaign, blob: str, piece: TaskBatch) -> None:
+    def extend(
+        self, request: int, campaign: Campaign, blob: str, piece: TaskBatch, dataset_edition: int
+    ) -> None:
         """Append these tasks to the campaign's list.
 
         A list with several inputs a task is reviewed whole: pieces that each fit the buffer may
@@ -47,7 +49,7 @@ class Growth:
                 context.ready.replies.append((request, refusal))
             else:
                 context.catalog.attach(blob, piece)
-                context.record(r.TasksListed(context.now, campaign.id, blob, piece=True))
+                context.record(r.TasksListed(context.now, campaign.id, blob, True, dataset_edition))
                 until = context.now + context.durations.start_wait_s
                 self._waiters.append(_Waiter(request, campaign, piece.count, tasks.count, until))
 

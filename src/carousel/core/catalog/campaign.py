@@ -131,6 +131,8 @@ class Facts(msgspec.Struct, weakref=True):
     collects_stopped: int = 0  # listed outputs whose removal was called off, in all
     collects_unreplaced: bool = False  # as in the latest CollectGiven
     holds: dict[int, Hold] = {}  # of a root: those of its family, by id
+    # Of an open campaign: each first task that was listed under a later `Datasets.edition`.
+    dataset_editions: list[tuple[int, int]] = []
 
 
 class Campaign:

@@ -27,6 +27,33 @@ class Datasets:
     def take(self, files: Rows) -> list[str]:
         return [self.names[number] for number in self.numbers(files).tolist()]
 
+    @property
+    def edition(self) -> int:
+        """Count the corrections that have changed the dataset of some file."""
+        return len(self._earlier)
+
+    def as_of(self, edition: int) -> "Datasets":
+        """Return an edition, which knows only the files that were added before the next one."""
+        return self if edition >= self.edition else self._earlier[-1 - edition]
+
+    def split_since(self, edition: int, files: NDArray[Any]) -> str | None:
+        """Name a dataset that has had two of these files, in this edition or a later one, which
+        are now in different datasets. This is slow.
+        """
+        editions = self._earlier[: self.edition - edition]
+        if not editions:
+            return None
+        # The files between two of these bounds have always had the same datasets.
+        bounds = np.unique(np.concatenate([np.r_[it._starts, it._files] for it in editions]))
+        bounds = np.union1d(bounds, self._starts)
+        files = bounds[np.flatnonzero(np.bincount(bounds.searchsorted(files, "right") - 1))]
+        for earlier in editions:
+            known = files[files < earlier._files]
+            then = np.unique([earlier.numbers(known), self.numbers(known)], axis=1)[0]
+            if len(split := then[1:][np.diff(then) == 0]):
+                return self.names[int(split[0])]
+        return None
+
     def former(self, file: int) -> list[str]:
         """Give the other datasets that the file has been in, the latest first."""
         had = (it.take([file])[0] for it in (self, *self._earlier) if file < it._files)

@@ -341,6 +341,9 @@ class Catalog:
 
     def _tasks_listed(self, record: r.TasksListed) -> None:
         campaign, tasks = self.campaigns[record.campaign], self._task_list(record.blob)
+        editions = campaign.facts.dataset_editions
+        if record.dataset_edition > (editions[-1][1] if editions else 0):
+            editions.append((campaign.listed, record.dataset_edition))
         if record.piece:
             tasks = campaign.longest.plus(tasks)
             campaign.facts.pieces[record.blob] = tasks.count

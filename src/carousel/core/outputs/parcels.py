@@ -149,7 +149,7 @@ def _went_aside(campaign: Campaign, parcel: Parcel) -> bool:
 
 def _add_former_datasets(catalog: Catalog, campaign: Campaign, parcel: Parcel) -> None:
     root = campaign.root
-    if may_move(campaign) and not TaskDatasets.of(root, catalog.files.datasets).table:
+    if may_move(campaign) and TaskDatasets.of(root, catalog.files.datasets).follows_corrections:
         keys = root.versions.keys(campaign, np.array([parcel.key.task]))
         (first,) = root.versions.first_files(keys).tolist()
         parcel.former_datasets = catalog.files.datasets.former(first)

@@ -494,7 +494,7 @@ class Former:
         if not self._parent_grows:
             return True
         if above := self._above:
-            same_labels = (above._datasets.table is None) == (self._datasets.table is None)
+            same_labels = above._datasets.source is self._datasets.source
             return same_labels and above._parent_has_all(span) and above._has_reached(span, PASSED)
         return len(span) == 1  # an open campaign takes each file in only once
 

@@ -43,6 +43,8 @@ class Declared(Record):
     strict_inputs: bool = False
     arity: Arity | None = None  # of a root that reads tape, from the same release on
     unmixed: bool = False  # it is known that no task's own inputs span two datasets
+    # Of a root: the `Datasets.edition` that it goes by. Without one, it follows each correction.
+    dataset_edition: int | None = None
 
     def arity_under(self, spec: CampaignSpec) -> Arity:
         """For a root with these settings. A step's follows from its rules, which may be amended."""
@@ -58,6 +60,7 @@ class TasksListed(Record):
     campaign: int
     blob: str
     piece: bool = False  # the blob has only these. In older logs, it has the whole list
+    dataset_edition: int = 0  # as in `Declared`, for these tasks
 
 
 class TasksAdded(Record):
