@@ -62,6 +62,33 @@ def test_a_function_cannot_pass_by_reading_the_first_of_a_group(carousel, paths,
     assert not status or "only the first of 3 inputs" in carousel("failures", name)
 
 
+@pytest.mark.parametrize(
+    ("files", "shared", "program", "status"),
+    [
+        ([], [], ["cat", "{input}", "{input1}", ">", "x"], 3),
+        (["log"], [], ["cat", "{input}", "{input1}", ">", "x"], 0),
+        ([], [], ["cat", "{input0}", "{input1}", ">", "x"], 0),
+        (["log"], ["/a/a0"], ["cat", "{input}", "{input1}", ">", "x"], 3),
+        (["log"], ["/a/a0"], ["cat", "{input}", "{input2}", ">", "x"], 0),
+        ([], [], ["{function}", "two:run"], 3),
+        (["log"], [], ["{function}", "two:run"], 0),
+    ],
+)
+def test_with_raw_no_file_of_the_parent_is_passed_over(
+    carousel, request, files, shared, program, status
+):
+    name = request.node.callspec.id
+    (carousel.folder / "two.py").write_text(
+        "def run(task):\n    (task.output / task.input.name).write_text(task.inputs[1].name)\n"
+    )
+    inputs = {"files": "/b/b0"} | ({"shared": shared} if shared else {})
+    carousel("submit", carousel.campaign(f"{name}-0", reco("good"), inputs))
+    rules = {"with_raw": True} | ({"files": files} if files else {})
+    step(carousel, name, f"{name}-0", program, keys={"send": "two.py", "retries": 0}, **rules)
+    carousel("wait", name, status=status)
+    assert not status or "pass for done unread" in " ".join(carousel("failures", name).split())
+
+
 def test_each_pattern_of_a_step_must_match(carousel):
     parent(carousel, "made")
     carousel("wait", "made")

@@ -7,7 +7,7 @@ import numpy as np
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.outputs.parcels import datasets_of
-from carousel.protocol.arity import NEEDED_FIELD
+from carousel.protocol.arity import NEEDED_FIELD, outputs_among
 from carousel.protocol.commands import is_external
 from carousel.protocol.shell import function_of
 from carousel.protocol.worker import Attempt
@@ -20,8 +20,9 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     texts = (word for words in (*commands, campaign.spec.required_outputs) for word in words)
     wants_dataset = any("{dataset}" in word for word in texts)
     wants_dataset |= (is_leased := is_external(campaign.spec.command))
-    needed = root.facts.declared.arity_under(root.spec).needed
-    has_to_count = needed > 1 and (is_leased or any(map(function_of, commands)))
+    arity = root.facts.declared.arity_under(root.spec)
+    has_to_count = arity.needed > 1 and (is_leased or any(map(function_of, commands)))
+    has_to_count |= arity.by_outputs
     if not (wants_dataset or root.tasks.columns or has_to_count):
         return
     tasks = [attempt.task for attempt in attempts]
@@ -30,6 +31,7 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     if wants_dataset:
         columns["dataset"] = datasets_of(catalog, campaign, tasks)
     if has_to_count:
-        columns[NEEDED_FIELD] = [str(needed)] * len(tasks)
+        further = (len(outputs_among(it.inputs)[1:]) * arity.by_outputs for it in attempts)
+        columns[NEEDED_FIELD] = [str(arity.needed + more) for more in further]
     for row, attempt in enumerate(attempts):
         attempt.fields = {name: cells[row] for name, cells in columns.items()}

@@ -2,12 +2,14 @@
 
 import re
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
 
 from carousel.errors import BadInput
 from carousel.protocol.braces import NUMBERED, Scope
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
+from carousel.protocol.worker import Input
 
 NEEDED_FIELD = "inputs needed"  # in `Attempt.fields`. No column has such a name
 
@@ -43,13 +45,44 @@ class Arity(msgspec.Struct, frozen=True, array_like=True):
         return self.most + (self.shifts or self.by_outputs)
 
 
+class Naming(NamedTuple):
+    """Which inputs a command names."""
+
+    numbers: set[int]
+    is_counted: bool  # they must be enough: it neither takes all nor excuses itself by {input0}
+
+    @classmethod
+    def of(cls, command: Sequence[str]) -> "Naming":
+        keys = {key for word in command for key in Scope().keys(word)}
+        numbers = {int(match[1]) for match in map(NUMBERED.fullmatch, keys) if match}
+        names_first = "input" in keys or any(map(_FIRST_VARIABLE.search, command))
+        names_all = not keys.isdisjoint(("inputs", "inputs_file"))
+        names_all |= any("CAROUSEL_INPUTS_FILE" in word for word in command)
+        finds_others = not names_first and (0 in numbers or not numbers)
+        return cls(numbers | {0} if names_first else numbers, not (names_all or finds_others))
+
+
+def outputs_among(inputs: Sequence[Input]) -> list[int]:
+    """Return the places of the inputs that are files of a parent's outputs."""
+    return [place for place, it in enumerate(inputs) if it.part and not it.shared]
+
+
+def check_outputs(naming: Naming, inputs: Sequence[Input]) -> None:
+    """Fail an attempt that would pass over a file of its parent's. With `with_raw`, their number
+    and their places are not known at submission.
+    """
+    if naming.is_counted and not naming.numbers.issuperset(places := outputs_among(inputs)):
+        them = ", ".join(f"{{input{place}}}" for place in places[:3]) + ", ..." * (len(places) > 3)
+        raise BadInput(
+            f"the parent's files are {them}, and the command does not name them all, so some would"
+            " pass for done unread. Choose among them with `files` under [inputs], write {inputs},"
+            " or write {input0} for {input} if the command needs no others"
+        )
+
+
 def check(command: Sequence[str], arity: Arity) -> None:
     """Refuse a command that would pass over inputs, or take a grouped file for a shared one."""
-    keys = {key for word in command for key in Scope().keys(word)}
-    numbers = {int(match[1]) for match in map(NUMBERED.fullmatch, keys) if match}
-    names_first = "input" in keys or any(map(_FIRST_VARIABLE.search, command))
-    names_all = not keys.isdisjoint(("inputs", "inputs_file"))
-    names_all |= any("CAROUSEL_INPUTS_FILE" in word for word in command)
+    numbers, is_counted = Naming.of(command)
     highest = max(numbers, default=0)
     if arity.shifts and highest and not arity.fewest == arity.most <= highest:
         further = "the parent's outputs" if arity.by_outputs else "the shared files"
@@ -58,9 +91,10 @@ def check(command: Sequence[str], arity: Arity) -> None:
             f" {{input{highest}}} may be the wrong file. Use {{inputs}} or {{inputs_file}}, which"
             f" have {further} last"
         )
-    if names_first and not names_all and len(numbers | {0}) < arity.needed:
+    if is_counted and len(numbers) < arity.needed:
+        cause = "{input} or $CAROUSEL_INPUT is only" if 0 in numbers else "the command skips"
         raise BadInput(
-            "a task here has several files, and {input} or $CAROUSEL_INPUT is only the first, so"
-            " others would pass for done unread. Write {inputs} for them all, or {input0} if the"
-            " program finds the others by itself or does not need them"
+            f"a task here has several files, and {cause} the first, so others would pass for done"
+            " unread. Write {inputs} for them all, or {input0} if the program finds the others by"
+            " itself or does not need them"
         )

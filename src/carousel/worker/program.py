@@ -3,11 +3,12 @@
 import errno
 import os
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import PurePath
 
 from carousel.errors import BadInput
 from carousel.protocol import shell
-from carousel.protocol.arity import NEEDED_FIELD
+from carousel.protocol.arity import NEEDED_FIELD, Naming, check_outputs
 from carousel.protocol.template import Invocation, Template, Values, check_depth
 from carousel.protocol.worker import Attempt, Payload, log_name
 from carousel.worker import function_host, shortcut
@@ -45,6 +46,15 @@ class Program:
             )
         self._folder_names = [name for name in ("PWD", "TMPDIR") if name not in payload.env]
         self._common_env: tuple[bytes, ...] | None = None
+
+    @cached_property
+    def _naming(self) -> Naming:
+        return Naming.of(self.payload.command)
+
+    def check_inputs(self, attempt: Attempt) -> None:
+        """Raise BadInput if the command would leave some of this attempt's inputs unread."""
+        if NEEDED_FIELD in (attempt.fields or ()):
+            check_outputs(self._naming, attempt.inputs)
 
     def values(self, attempt: Attempt, folder: str) -> Values:
         return Values(

@@ -110,6 +110,7 @@ class Shepherd:
         if self._transfers:
             self._transfers.token = begin.token
         program = self._programs[attempt.campaign]
+        program.check_inputs(attempt)
         values = program.values(attempt, begin.folder)
         call = program.template.fill(values)
         targets = (go := self._prepare(begin, values)).targets
