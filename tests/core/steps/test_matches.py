@@ -3,6 +3,7 @@
 import pytest
 
 from carousel.core.steps import matches
+from tests.support.expected_failures import known, need
 from tests.support.productions import Works
 
 DROP = "carousel amend total '--drop-pattern=cm*'"
@@ -53,6 +54,27 @@ def test_a_redo_that_makes_the_missing_files_ends_the_hold():
     site.redo("reco", [0])
     site.settle()
     assert list(map(len, site.given("total"))) == [7]
+
+
+@pytest.mark.parametrize("reading", READINGS)
+def test_a_redo_that_leaves_a_pattern_without_a_match_holds_the_step(reading):
+    site = production(["data*", "mc*"], reading)
+    site.settle()
+    site.makes["reco"] = lambda _: ["data", "renamed"]
+    site.redo("reco", [2])
+    site.wait(5_000)
+    row = site.status("total")
+    assert row.state == "held" and "matches 'mc*'" in row.why.message
+
+
+@known("a step's tasks run before it is known that each pattern matches")
+@pytest.mark.parametrize("reading", [{}, {"with_raw": True}])
+def test_no_result_is_committed_without_the_files_of_a_misspelt_pattern(reading):
+    site = production(["data*", "cm*"], reading)
+    site.finish("reco")
+    site.wait(200)
+    need(site.status("total").state == "held")
+    assert not site.status("total").committed
 
 
 def test_a_step_of_an_earlier_release_goes_on():

@@ -4,6 +4,7 @@ import pytest
 
 from carousel.core.catalog.steps import CUT
 from carousel.errors import BadInput
+from tests.support.expected_failures import known, need
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, tidy
 
@@ -88,15 +89,28 @@ def test_a_redo_that_makes_fewer_files_ends_the_hold():
     assert sizes(site) == [603]
 
 
-def in_a_small_area():
-    site = Works(30)
+def in_a_small_area(table=None, reading=ALL):
+    site = Works(30, table)
     for node in site.nodes.storage.values():
         node.output_limit_bytes = 30
         node.set_full(False)
     site.wait(10)
     site.head("reco", intermediate=True)
-    site.step("total", "reco", ALL)
+    site.step("total", "reco", reading)
     return site
+
+
+@known("the parent's order takes no account of a step's groups")
+def test_groups_that_each_fit_the_area_end_however_they_lie_on_tape():
+    def state(datasets):
+        table = tidy(30).append_column("dataset", [datasets])
+        site = in_a_small_area(table, {"group_by": "dataset"})
+        site.wait(20_000)
+        return site.status("total").state
+
+    datasets = list("abcdefghij" * 3)
+    need(state(sorted(datasets)) == "done")
+    assert state(datasets) == "done"
 
 
 @pytest.mark.parametrize("remedy", ["room", "keep", "limit"])

@@ -195,6 +195,7 @@ class Former:
         for part in parts_of(keys):
             self.passed -= int(np.count_nonzero(seen.take(part) == PASSED))
             seen[part] = 0
+        self.matches.configure()  # only these outputs may have matched a pattern
         self._scatter()
 
     def _scatter(self) -> None:
