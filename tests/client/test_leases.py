@@ -196,6 +196,11 @@ def test_a_tables_dataset_is_the_leases_and_no_step_mixes_two(carousel):
             ("signal", "a", 1),
         ]
     submit(carousel, "mixed", inputs='outputs_of = "kinds"\ngroup_by = "all"')
+    with carousel.engine.leases("mixed") as leases:
+        (lease,) = leases.take(1)
+        with pytest.raises(BadInput, match="no single dataset"):
+            lease.commit(lease.dataset)
+        assert lease.commit("made")
 
 
 def test_a_run_of_failures_ends_no_loop_while_a_job_is_out(carousel, monkeypatch):

@@ -63,7 +63,7 @@ class Lease(WithInputs):
         paths = _TEMPLATE.input_paths(str(folder), attempt.inputs)
         super().__init__(paths, int(self.columns.pop(NEEDED_FIELD, 1)))
         self._paths = list(map(Path, paths))  # to use these does not count as taking the inputs
-        self.dataset = self.columns.pop("dataset", "")
+        self._dataset = self.columns.pop("dataset", None)
         self.lapsed = False  # the task is no longer this holder's, and the files are gone
         self._run = run
         self._answer: asyncio.Future[NoResult | None] = loop.create_future()
@@ -72,6 +72,16 @@ class Lease(WithInputs):
         self._receipt: bytes | None = None
         self._counters = self._tree = ""
         self._fault: NoResult | None = None
+
+    @property
+    def dataset(self) -> str:
+        """Raises where a command's `{dataset}` would have been refused."""
+        if self._dataset is None:
+            raise BadInput(
+                f"some tasks of {self.campaign} have no single dataset. Submit it with group_by ="
+                ' "dataset", or with a column `dataset` in its task table'
+            )
+        return self._dataset
 
     def __repr__(self) -> str:
         return f"<Lease of task {self.name!r} of {self.campaign}>"

@@ -144,10 +144,8 @@ async def _resolve(
     finally:
         leading.uploads.settle(unknown)
     record.patterns, record.arity, record.unmixed = found.patterns, found.arity, found.unmixed
-    if spec.name not in known and tasks.exists() and mixing.labels_results(spec):
-        listed = await asyncio.to_thread(tables.MappedTasks, tasks)
-        chain = [mixing.Link(record, listed, is_open=bool(found.patterns))]
-        await asyncio.to_thread(mixing.require_one_dataset, chain, leading.catalog.files.datasets)
+    if spec.name not in known and tasks.exists():
+        await _review_head(leading, record, tasks)
     answer = Submitted(
         accepted=tasks.exists(),
         outcome=Outcome(changed=False, message=found.news),
@@ -155,6 +153,19 @@ async def _resolve(
         unknown_upload=unknown.name if found.unknown else None,
     )
     return answer, record
+
+
+async def _review_head(leading: LeaderContext, record: Declared, tasks: Path) -> None:
+    """Check the datasets of a new campaign's tasks, if it has a use for those."""
+    is_labelled = mixing.labels_results(record.spec)
+    if is_labelled or is_external(record.spec.command):
+        listed = await asyncio.to_thread(tables.MappedTasks, tasks)
+        chain = [mixing.Link(record, listed, is_open=bool(record.patterns))]
+        inventory = leading.catalog.files.datasets
+        if is_labelled:
+            await asyncio.to_thread(mixing.require_one_dataset, chain, inventory)
+        else:
+            record.leases_mixed = await asyncio.to_thread(mixing.is_mixed, chain, inventory)
 
 
 async def _review_step(
@@ -170,6 +181,11 @@ async def _review_step(
     record.unmixed = await asyncio.to_thread(
         mixing.review_step, chain, record, catalog.files.datasets
     )
+    if is_external(spec.command):
+        whole = [*chain, chain[0]._replace(declared=record)]
+        record.leases_mixed = await asyncio.to_thread(
+            mixing.is_mixed, whole, catalog.files.datasets
+        )
     if reading.files and reading.campaign in catalog.campaign_ids:
         await leading.leader.confirm()
         parent = leading.catalog.campaign(reading.campaign).root

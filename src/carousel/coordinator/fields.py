@@ -19,7 +19,8 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     commands = campaign.facts.commands[campaign.revisions.index(oldest) :]
     texts = (word for words in (*commands, campaign.spec.required_outputs) for word in words)
     wants_dataset = any("{dataset}" in word for word in texts)
-    wants_dataset |= (is_leased := is_external(campaign.spec.command))
+    is_leased = is_external(campaign.spec.command)
+    wants_dataset |= is_leased and not root.facts.declared.leases_mixed
     arity = root.facts.declared.arity_under(root.spec)
     has_to_count = arity.needed > 1 and (is_leased or any(map(function_of, commands)))
     has_to_count |= arity.by_outputs

@@ -84,6 +84,11 @@ def require_one_dataset(chain: list[Link], inventory: Datasets) -> None:
         raise BadInput(f"{{dataset}} would label a result that is not of one dataset: {cause}")
 
 
+def is_mixed(chain: list[Link], inventory: Datasets) -> bool:
+    """Say whether `require_one_dataset` would raise."""
+    return bool(_why_mixed(chain, inventory))
+
+
 def _splits_a_file(tasks: TaskBatch) -> bool:
     """Say whether a task table puts two tasks with one first file in different datasets."""
     if not tasks.datasets:

@@ -45,6 +45,7 @@ class Declared(Record):
     unmixed: bool = False  # it is known that no task's own inputs span two datasets
     # Of a root: the `Datasets.edition` that it goes by. Without one, it follows each correction.
     dataset_edition: int | None = None
+    leases_mixed: bool = False  # it is external, and some task has no single dataset
 
     def arity_under(self, spec: CampaignSpec) -> Arity:
         """For a root with these settings. A step's follows from its rules, which may be amended."""
