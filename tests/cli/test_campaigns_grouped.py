@@ -107,3 +107,17 @@ def test_a_step_that_came_with_its_parent_is_held_for_such_a_pattern(carousel):
     assert "matches files" in carousel("amend", "late", "--drop-pattern=line*", status=2)
     carousel("amend", "late", "--drop-pattern=lgo*")
     carousel("wait", "late")
+
+
+def test_a_campaign_does_not_end_well_while_a_pattern_of_a_route_has_matched_nothing(carousel):
+    def routed(*patterns):
+        to = {"url": "rest", "routes": [{"url": "safe", "files": patterns}]}
+        return carousel.campaign("routed", reco("good"), {"datasets": "b"}, destination=to)
+
+    for folder in ("rest", "safe"):
+        (carousel.folder / folder).mkdir()
+    carousel("submit", routed("log", "*.text"))
+    assert "no delivered file matches '*.text' in" in carousel("wait", "routed", status=7)
+    carousel("amend", "routed", "--routes", routed("log", "*.txt"))
+    carousel("wait", "routed")
+    assert len(list(carousel.folder.glob("safe/routed/*/line.txt"))) == RUNS["b"]

@@ -111,6 +111,7 @@ class CampaignStatus(View, kw_only=True):
     why: Why
     outputs_deleted: int = 0  # of the committed, by their owner
     outdated: int = 0  # of the committed: an input has changed since, and nobody has accepted that
+    unmatched_routes: list[str] = []  # patterns of routes that no delivered file has matched
     redone: int = 0  # tasks that were handed to a redo, whatever has become of them there
     redos: list[str] = []
     reads: str | None = None  # for a step: the campaign whose outputs it reads
@@ -162,6 +163,7 @@ class CampaignStatus(View, kw_only=True):
         if self.reads:
             whole &= self.tasks > 0 and not (self.inputs_missing or self.state == "cancelled")
         whole &= not (self.outputs_lost or self.undelivered or self.outdated)
+        whole &= not self.unmatched_routes
         return "complete" if whole else "incomplete"
 
     def keep_open(self, state: CampaignState, why: Why) -> None:

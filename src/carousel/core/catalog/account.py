@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from carousel.core.catalog import doubts
 from carousel.core.catalog.campaign import Campaign, Step
+from carousel.core.catalog.deliveries import unmatched_routes
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints
@@ -96,12 +97,27 @@ def fold(catalog: Catalog, status: Status) -> None:
                 _hold(row, alarm)
         if not row.ended and row.forecast_at is None:
             row.no_forecast = _no_forecast(row)
+        if row.delivered and campaign is campaign.root:
+            _show_unmatched_routes(campaign, row)
     status.add_alarms(alarms)
 
 
 def _hold(row: CampaignStatus, alarm: Alarm) -> None:
     why = Why(limit="owner", message=alarm.message, commands=[*alarm.commands], blocked=True)
     row.keep_open("held", why)
+
+
+def _show_unmatched_routes(root: Campaign, row: CampaignStatus) -> None:
+    if not (patterns := unmatched_routes(root)):
+        return
+    was_complete, row.unmatched_routes = row.ending == "complete", patterns
+    message = f"no delivered file matches {' or '.join(map(repr, patterns[:5]))} in its routes"
+    if was_complete:
+        message += ", so files may be in the wrong place. Correct each pattern, or remove it"
+        commands = [f"carousel amend {root.name} --routes FILE"]
+        row.why = Why(limit="owner", message=message, commands=commands)
+    else:
+        row.why = replace(row.why, message=f"{row.why.message}; so far, {message}")
 
 
 def _no_forecast(row: CampaignStatus) -> str:

@@ -133,6 +133,7 @@ class Facts(msgspec.Struct, weakref=True):
     holds: dict[int, Hold] = {}  # of a root: those of its family, by id
     # Of an open campaign: each first task that was listed under a later `Datasets.edition`.
     dataset_editions: list[tuple[int, int]] = []
+    matched_routes: list[str] = []  # of a root: the patterns of all its RoutesMatched
 
 
 class Campaign:

@@ -103,6 +103,20 @@ def _route_marked(root: Campaign, record: r.RouteMarked) -> None:
     root.facts.earlier_marks[record.place] = record.mark
 
 
+def _routes_matched(root: Campaign, record: r.RoutesMatched) -> None:
+    root.facts.matched_routes += record.patterns
+
+
+def unmatched_routes(campaign: Campaign) -> list[str]:
+    """Return the patterns of its routes that no delivered file has matched. Release 0.5.0 kept no
+    record of that, so its campaigns have none.
+    """
+    facts, routes = campaign.root.facts, campaign.destination.routes if campaign.destination else ()
+    if not (routes and facts.declared.strict_inputs) or campaign.root.is_sample:
+        return []
+    return [it for route in routes for it in route.files if it not in facts.matched_routes]
+
+
 def _folder_replaced(campaign: Campaign, record: r.FolderReplaced) -> None:
     campaign.facts.earlier_marks[record.place] = record.mark
     if any(place_of(there.url) == record.place for there in campaign.destinations[-1:]):
@@ -152,6 +166,7 @@ APPLIERS: dict[type, Callable[[Campaign, Any], None]] = {
     r.PathsRemoved: holds.note_removed,
     r.FolderMarked: _folder_marked,
     r.RouteMarked: _route_marked,
+    r.RoutesMatched: _routes_matched,
     r.FolderReplaced: _folder_replaced,
     r.OutputsAccepted: _outputs_accepted,
     r.FolderNamed: lambda *_: None,

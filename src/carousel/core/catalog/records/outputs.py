@@ -63,6 +63,13 @@ class RouteMarked(Record):
     mark: str
 
 
+class RoutesMatched(Record):
+    """For the first time, these patterns of the family's routes have matched a delivered file."""
+
+    campaign: int  # its root
+    patterns: list[str]
+
+
 class FolderReplaced(Record):
     """The folder with this mark has taken the place of one that the campaign's family knew."""
 
@@ -197,6 +204,7 @@ AnyOutputsRecord = (
     | DestinationChanged
     | FolderMarked
     | RouteMarked
+    | RoutesMatched
     | FolderReplaced
     | FolderNamed
     | MountSeen
