@@ -16,13 +16,13 @@ Each contract below replaces such a default by a refusal at submission where the
 | **Never regroup unasked. Refuse `{dataset}` and joins by dataset** | Chosen. `group_by = "dataset"` beside a limit asks for the cut. |
 
 A task list does not say which inputs are shared. So the submission records `unmixed` where it knows. Elsewhere, a further file that several tasks read, and that leads none, counts as shared.
-That keeps tables of a frame and its calibration working, and serves for lists that 0.5.0 stored. It misses a table of all pairs between two datasets, which cannot be told from that case.
+That keeps tables of a frame and its calibration working, and serves for lists that 0.5.0 stored. It missed a table of all pairs between two datasets, so [the rule was narrowed](#a-second-reading).
 
 The column is not made a placeholder unless it is named. As a placeholder it would have become a keyword argument of every mapped function, and a table with an empty cell would have been refused for no gain.
 
 Reading a table of 2 million rows with such a column took 0.7 s of CPU before. Agreeing each task's rows by a window function made that 3.0 s. A check by runs now settles the usual case, at a cost that is within the noise: 0.4 to 0.8 s for either release.
 
-Freezing the inventory's dataset at submission was not tried. Deliveries follow a renamed dataset today, and that would have changed their paths. So a later correction can still put one task's files in two datasets.
+Freezing the inventory's dataset at submission was not tried. Deliveries follow a renamed dataset today, and that would have changed their paths. So a later correction could still put one task's files in two datasets, until [a second reading](#a-second-reading).
 
 ## Whole groups
 
@@ -64,3 +64,37 @@ A record of the matches was planned. A search of the ledger needs none, follows 
 
 `Declared.strict_inputs` tells them apart. Their steps keep the inventory's datasets, so no delivered path moves, and their patterns need not match. A step that has cut a group already goes on cutting, and `why` says so at its end.
 Ten half-finished campaigns and steps, made by 0.5.0 to meet each of these rules, ended on a real cluster with the results that 0.5.0 would have given.
+
+## A second reading
+
+A model tester that had not written this code tried it on real processes for 30 minutes.
+
+**What held.**
+
+- Of 259 random productions, 180 ran, through 55 failovers and 86 redos. Each gave whole results of one dataset. The other 79 were refused, and each of those mixed datasets.
+- A hold for room ended with the right sum in all 7 shapes: after a failover, a redo and a restore, and with `drop`, a second step, a chain and an open parent. A hold for 1,040 files lasted through a failover and a restore.
+- The 9 campaigns with `[inputs]` in the manual and examples of 0.5.0 passed the check of commands. Five half-finished campaigns of 0.5.0 ended, and took repeats, new steps and a redo.
+- Remainders of campaigns and of steps kept a table's datasets.
+- Of 12 functions that read `task.inputs` in different ways, none failed wrongly. A function that uses `task.input` and reads the others from `$CAROUSEL_INPUTS_FILE` does fail. One that reads only `$CAROUSEL_INPUT` passes.
+
+**What it found.** [Seven more wrong results with exit 0](bugs/groups-gave-wrong-results.md#found-by-a-second-reading) are fixed. Most needed no choice. These did:
+
+| For a file whose dataset is corrected | Verdict |
+| --- | --- |
+| Follow the inventory, and raise an alarm | A redo keeps a step's tasks, so the alarm would have no remedy. |
+| Store a column `dataset` with every task list | It costs a column of 20 million rows. A later step could never use the correction. |
+| **Each campaign and step records the edition of the inventory's datasets** | Chosen. The catalog kept the editions already, so it costs one number, and one for each batch of an open campaign after a correction. A later step is refused if the correction has split what an earlier task joined. |
+
+The check of earlier steps is coarse: any split of a dataset that a step has joined counts. For steps of 0.5.0, even a split from before their submission counts, since they have no edition.
+
+| For a table's further file of another dataset | Verdict |
+| --- | --- |
+| It is shared if several tasks read it | This passed all pairs. |
+| It is never shared | This would refuse a remainder that lists its one calibration. |
+| **It is shared if every task reads it** | Chosen. That is what a fixed `shared` means. A table with a calibration for each night now needs the column `dataset`. Lists of 0.5.0 keep the first rule, since they do not say what `shared` added. |
+
+A route's pattern is struck off as manifests list files, and the first match is a record. A search of the ledger, as for steps, would have had to read every ended campaign again under each leader.
+The campaign ends with exit 7 and is not held, since its files are safe and nothing waits for it.
+
+**Left open.** A step still runs before a misspelt pattern is known: with `with_raw`, 7 of 8 results were delivered before exit 3. To wait for each pattern's first match would stop a sound step with a rare pattern, and a paced parent with it.
+Interleaved groups are still held: six datasets of four outputs were held when interleaved, and ended when each lay together.
