@@ -64,6 +64,7 @@ class Destinations:
         self._given_up: set[int] = set()  # attempts that such a `collect` has covered
         self._delivered: set[int] = set()  # attempts that the log says are at a place
         self._lost: set[int] = set()  # successors that a treacherous place has lost
+        self._removed: set[int] = set()  # attempts whose files a `collect` has removed
         self._doomed_in = defaultdict[int, set[int]](set)  # attempts, by campaign
 
     def mark(self) -> None:
@@ -123,7 +124,7 @@ class Destinations:
             place.files = {path: it for path, it in place.files.items() if it not in lost}
 
     def _last_versions(self) -> set[int]:
-        """Return the lost successors that must stay on the nodes: a redo has taken their tasks,
+        """Return the lost successors that may stay on the nodes: a redo has taken their tasks,
         and has made nothing that stands.
         """
         there = {it for place in self.places.values() for it in place.files.values()}
@@ -136,7 +137,10 @@ class Destinations:
         return {it for it in self._lost - there if standing.isdisjoint(self._versions_of[it])}
 
     def _check_removal(self, attempt: int) -> None:
-        """A later version is on a node or at a place, unless a fault has taken its last copy."""
+        """A later version is on a node or at a place, unless a fault has taken its last copy.
+        That holds when the removal lands, and still at the end.
+        """
+        self._removed.add(attempt)
         checker, versions = self._checker, self._versions_of[attempt]
         later = set(versions[versions.index(attempt) + 1 :])
         there = {it for place in self.places.values() for it in place.files.values()}
@@ -338,6 +342,8 @@ class Destinations:
 
     def unfinished(self) -> str:
         """What is still to come, as the name of the rule that is broken if it never does."""
+        for attempt in self._removed if self.treacherous else ():
+            self._check_removal(attempt)
         if any(map(self.lacking, range(len(self._specs)))):
             return "outputs not delivered"
         if any(map(self._checker.holders, self._dropped - self._last_versions())):
