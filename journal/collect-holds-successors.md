@@ -58,10 +58,33 @@ The trials' place now loses half of the successors at the moment that their pred
 
 The log gets about 100 bytes for each file that is removed. The source is about 600 lines longer: the design is safer, and not shorter.
 
+## What a model tester found
+
+A model that had not written the code tried it on real processes. Removals hung in a relay in front of MinIO, and all successors' files were deleted meanwhile.
+
+**What held.** Each task kept a version across each of these, given in mid-removal: a new path, a new URL, no destination, a second redo, `outputs --delete`, a drain, a failover, and a restore from during the hold.
+So it did in steps of one and of three inputs a task, and across an upgrade from 0.5.0 in mid-removal.
+At a folder, MinIO and XRootD, 3 of 20 successors were deleted, flipped or cut. Just their 3 predecessors stayed, and the command said so.
+A redo that moved alone never left two outputs standing. Five runs of the older random loads found nothing.
+
+| find | cause | fix |
+| --- | --- | --- |
+| A restore from before the hold [lost a last version](bugs/restore-forgets-a-hold.md) | The held copies passed for garbage | They stay until their predecessors are collected again |
+| A `collect` filled an empty output area for ever, and no campaign started a task. Of 120 successors 8 had 4.5 MB, on three nodes of 20 MB | The batch went by the mean size | The ledger gives the real sizes |
+| The same, with two nodes at 89% and an empty third | The batch went by the emptiest node, though a hold needs two | It goes by the second failure domain. Holds side by side now share that room too |
+| A last version that only a hold kept could not be fetched | The listing called it dropped | A held, superseded output is listed as on the nodes |
+| After a move, `collect` exited with 0 while its removal hung, and no alarm rose | Only the clerk of the present place counted and reported | Both now come from the hold |
+| `collect --unreplaced` was refused after `--no-destination`, so nothing could end such a removal | The check for a destination came first | It is accepted if it ends a hold |
+| A group with `--outputs 1MB` had 2.4 MB held, shown as 0 | Dropped outputs never counted | Held copies count, and bound the batch |
+
+The trials excuse a lost successor from being dropped while its task has nothing that stands. That is right, but nothing checked that such a copy stays.
+"Removed a last version" is now also checked at a trial's end. That check has yet to catch anything. A hold was made to let every superseded successor go, and a dozen seeds that reached that code all passed. `test_a_held_successor_that_is_superseded_passes_its_hold_on` covers the rule.
+
 ## What is left
 
 - The loss of both held copies and of the successor's files, while a removal is on its way, still loses the task's last version. No further removal is ordered once the leader knows.
-- A restore from before a decision forgets its hold. The manifests then doom the outputs again, and they are held before any new order.
-- An output that 0.5.0 had removed with no answer counts as staying, if its successor cannot be had.
+- A restore renews a forgotten hold only at a destination that the backup knows, and only if the backup's last `collect` had no `--unreplaced`.
+- An output whose removal 0.5.0 or a restore has left unrecorded counts as staying, if its successor cannot be had. A look for its files would mend the count. But the command would then exit with 0, and say nothing of a task that has lost both versions.
+- A single successor that fits on no two nodes makes its `collect` wait, with an alarm.
 - After a dataset is renamed, the pass over the manifests has holds of its own. So those successors are read twice, and an output whose successor is lost between the two counts as staying.
 - One node at a time reads a campaign's successors back, and batches do not overlap.

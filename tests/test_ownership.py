@@ -25,7 +25,14 @@ SHARED = {"records", "eager", "sends", "replies", "drops", "jobs", "lookups", "w
 HELD_FOR = {
     "engine": ["now", "observers", "hang_ups"],
     "peers": ["nodes", "node_at", "new_barriers"],
-    "outputs": ["backed_up", "forgotten", "is_delivering", "is_refused", "look_for_files"],
+    "outputs": [
+        "backed_up",
+        "forgotten",
+        "is_delivering",
+        "is_refused",
+        "look_for_files",
+        "quota_left",
+    ],
 }
 # Variables for a record or a message that is still being made, which is nobody's state yet.
 UNDER_WAY = {"record", "outcome", "hello", "report", "status", "row"}

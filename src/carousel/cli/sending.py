@@ -61,7 +61,10 @@ def _conclude(
     left = staying = 0
     if isinstance(command, commands.Collect) and not command.dry_run:
         left = _await_collection(client, command.campaign)
-        more = f". {left:,} have NOT left yet: `carousel wait {command.campaign}` waits for them"
+        more = (
+            f". {left:,} have NOT left yet: `carousel wait {command.campaign}` waits for them, "
+            "unless the campaign has left their place"
+        )
         outcome.message += more * bool(left)
         staying = max(client.campaign(command.campaign).collects_stopped - stopped, 0)
         more = (

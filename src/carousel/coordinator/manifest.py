@@ -18,6 +18,7 @@ from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.texts import Texts
+from carousel.core.outputs.needs import kept
 from carousel.core.outputs.owed import not_found
 from carousel.protocol.api import ManifestPart
 
@@ -48,6 +49,9 @@ class Books:
         is_redo, waiting = campaign is not campaign.root, campaign.listed - campaign.tasks.count
         flags = np.pad(campaign.flags & ~np.uint16(TaskFlag.ONCE_DELIVERED), (0, waiting))
         flags[not_found(campaign)] |= np.uint16(TaskFlag.ONCE_DELIVERED)  # here, only those have it
+        # A held output that is superseded may be its task's last version, so it can be fetched.
+        held = (rows := campaign.held())[campaign.state[rows] == TaskState.SUPERSEDED]
+        flags[held[kept(campaign, held)]] &= ~np.uint16(TaskFlag.DROPPED | TaskFlag.DELETED)
         return cls(
             campaign.id,
             campaign.facts.phase == Phase.CANCELLED,

@@ -146,6 +146,8 @@ class Context:
         self.is_delivering: Callable[[Campaign], bool] = lambda _: False
         # Says whether it owes some, and each has a file in its way.
         self.is_refused: Callable[[Campaign], bool] = lambda _: False
+        # Returns the room that a campaign's group has under `--outputs`.
+        self.quota_left: Callable[[Campaign], float] = lambda _: float("inf")
         self.timers = Timers()
 
     def new_id(self) -> int:

@@ -6,12 +6,15 @@ from itertools import product
 import numpy as np
 import pytest
 
-from carousel.core.catalog.records import TaskState
-from carousel.core.outputs import deletion, holds
+from carousel.coordinator.manifest import Books
+from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.outputs import batches, deletion
 from carousel.protocol import commands as c
 from carousel.protocol import delivery as m
+from carousel.protocol.storage import ROW_BYTES, OutputKey, OutputSpace
 from carousel.protocol.worker import OutputFile
 from tests.support.deliveries import OWN, URL, Moving
+from tests.support.expected_failures import known, need
 
 OTHER = "s3://other"
 
@@ -67,6 +70,16 @@ class Redone(Moving):
         tasks = np.flatnonzero(campaign.state >= TaskState.COMMITTED)
         command = c.DeleteOutputs(campaign=name, **how)
         return deletion.delete(context, command, [(campaign.id, tasks, np.ones(len(tasks)))])
+
+    def leave_room(self, *free_bytes: int) -> None:
+        for node, its in zip(self.nodes.storage.values(), free_bytes, strict=True):
+            node.send(OutputSpace(node.output_limit_bytes - its, node.output_limit_bytes, False))
+        self.wait(1)
+
+    def most_read_back(self) -> int:
+        """Return the bytes of the largest order."""
+        orders = self.orders_of("ReadBackOutputs")
+        return max(sum(f.size + ROW_BYTES for p in it.parcels for f in p.files) for it in orders)
 
     def is_at_rest(self) -> bool:
         root, row = self.catalog.campaign("reco"), self.status("reco")
@@ -298,16 +311,38 @@ def test_a_removal_that_was_decided_goes_on_at_a_place_that_its_campaign_leaves(
     assert site.is_at_rest()
 
 
-def test_unreplaced_gives_up_a_removal_at_a_former_place_that_is_dead():
+@pytest.mark.parametrize("change", [{"url": OTHER}, {"remove": True}], ids=str)
+def test_a_removal_at_a_dead_former_place_has_an_alarm_until_unreplaced_gives_it_up(change):
     site = Redone()
     site.hang_a_collect()
     site.dead.add(URL)
-    site.amend(url=OTHER)
-    site.go_on()
-    assert site.is_held(site.new)
+    site.amend(**change)
+    for _ in range(2):
+        site.go_on()
+        (alarm,) = site.engine.outputs.alarms(deliveries=False)
+        assert (alarm.kind, alarm.subject) == ("delivery_failing", "reco") and URL in alarm.message
+        assert alarm.commands == ("carousel collect reco --unreplaced",)
+        assert site.is_held(site.new) and site.status("reco").uncollected == 4
+        site.restart()
     site.collect(unreplaced=True)
     site.wait(1_000)
-    assert site.there(OTHER) == site.new and site.is_at_rest() and not site.copies()
+    assert site.is_at_rest()
+    if "url" in change:
+        assert site.there(OTHER) == site.new and not site.copies()
+    else:
+        assert site.is_held(site.new)
+
+
+def test_a_removal_that_fails_has_an_alarm_after_a_move_and_a_return():
+    site = Redone()
+    site.hang_a_collect()
+    site.amend(url=OTHER)
+    site.amend(url=URL)
+    site.wait(1_000)
+    assert "delivery_failing" in [it.kind for it in site.engine.outputs.alarms()]
+    assert site.status("reco").uncollected == 4
+    site.go_on()
+    assert site.there() == site.new and site.is_at_rest()
 
 
 def test_unreplaced_does_not_end_the_hold_of_a_successor_that_has_yet_to_be_seen():
@@ -333,7 +368,8 @@ def test_a_restored_leader_goes_on_with_a_removal_that_its_backup_had_decided():
 
 def test_the_successors_that_are_held_at_once_are_bounded_by_their_bytes(monkeypatch):
     site = Redone(tasks=12)
-    monkeypatch.setattr(holds, "BATCH_BYTES", 3 * site.catalog.campaign("fix").mean_output_bytes)
+    most_bytes = 3 * site.catalog.campaign("fix").mean_output_bytes
+    monkeypatch.setattr(batches, "BATCH_BYTES", most_bytes)
     site.collect()
     assert max(len(order.parcels) for order in site.orders_of("ReadBackOutputs")) <= 3
     assert site.there() == site.new and site.is_at_rest()
@@ -367,3 +403,113 @@ def test_a_step_s_lost_successor_that_a_later_step_has_read_is_delivered_and_dro
     site.holds = lambda order: False
     site.wait(2_000)
     assert len(site.places[OTHER].files) == 4 and not site.kept("skim")
+
+
+@pytest.mark.parametrize("is_away", [False, True])
+@pytest.mark.parametrize("lands_after_s", [0, 1_000])
+def test_a_restore_that_forgets_a_hold_frees_no_held_copy(lands_after_s, is_away):
+    site = Redone()
+    saved, removal = site.back_up(), site.hang_a_collect()
+    site.lose(site.new)
+    holders = [it for it in site.nodes.storage.values() if it.outputs and is_away]
+    for node in holders:
+        node.kill(site.now)
+    site.restore(saved)
+    for node in holders:
+        node.restart(site.now)
+        site.dial()
+    site.wait(lands_after_s)
+    site.carry_out(removal)
+    site.go_on()
+    assert site.there() == site.new and not site.status("reco").collects_stopped
+    assert site.is_at_rest() and not site.copies()
+
+
+def test_a_copy_of_a_dropped_output_goes_once_the_manifests_show_that_no_hold_was_forgotten():
+    site = Redone()
+    saved, fix = site.back_up(), site.catalog.campaign("fix")
+    spare = OutputKey(fix.id, 0, int(fix.attempt[0]))
+    next(iter(site.nodes.storage.values())).outputs[spare.attempt] = spare
+    site.dead.add(URL)
+    site.restore(saved)
+    assert site.copies()
+    site.dead.clear()
+    site.wait(100)
+    assert not site.copies()
+
+
+def test_a_superseded_output_that_only_a_hold_keeps_is_listed_as_on_the_nodes():
+    site = Redone()
+    site.hang_a_collect()
+    site.redo("reco", range(4), "again", seconds=5_000)
+    site.lose(site.new)
+    site.go_on()
+    books = Books.of(site.catalog, site.catalog.campaign("fix"), set())
+    assert not site.there() and not (books.flags & TaskFlag.DROPPED).any()
+
+
+def test_a_batch_goes_by_the_real_sizes_of_its_successors():
+    class Skewed(Redone):
+        def _shape(self, name):
+            def files(attempt):
+                is_large = self._runs[attempt].attempt.task < 4
+                return [OutputFile("out", 10_000 if is_large else 1, bytes(32))]
+
+            self.nodes.farm.scripts[name].files = files
+
+    site = Skewed(tasks=40)
+    site.leave_room(*[50_000] * len(site.nodes.storage))
+    site.collect()
+    assert site.there() == site.new and site.most_read_back() <= 50_000 / 4
+
+
+def test_a_batch_fits_on_two_nodes():
+    site = Redone(tasks=16)
+    site.leave_room(10**6, *[1_000] * (len(site.nodes.storage) - 1))
+    site.collect()
+    assert site.there() == site.new and site.most_read_back() <= 1_000 / 4
+
+
+def test_batches_side_by_side_share_the_free_room():
+    site = Moving(tasks=16, path=OWN, drop=True)
+    names = [f"other-{n}" for n in range(8)]
+    for name in names:
+        site.head(name, destination=c.Destination(url=f"s3://{name}", path=OWN, drop=True))
+        site.settle()
+        site.redo(name, range(16), f"{name}-fix")
+    site.settle()
+    free_bytes = 4 * 16 * (1 + ROW_BYTES)
+    Redone.leave_room(site, *[free_bytes] * len(site.nodes.storage))
+    site.holds = lambda order: isinstance(order, m.ReadBackOutputs)
+    for name in names:
+        site.collect(name)
+    held = sum(len(it.held()) for it in site.catalog.campaigns)
+    assert len(names) <= held <= free_bytes / (1 + ROW_BYTES)
+
+
+def test_held_copies_count_towards_their_group_s_limit_and_stay_under_it():
+    site, output_bytes = Moving(), 1 + ROW_BYTES
+    site.command(c.SetGroup(name="students", output_bytes=8 * output_bytes))
+    site.head("own", group="students", destination=c.Destination(url=OTHER, path=OWN, drop=True))
+    site.settle()
+    site.redo("own", range(4))
+    site.settle()
+    site.holds = lambda order: isinstance(order, m.RemoveFiles)
+    site.collect("own")
+    room = site.engine.scheduler.group_room
+    assert room.kept_by_group()["students"] == 2 * output_bytes and room.is_collecting("students")
+    site.holds = lambda order: False
+    site.wait(2_000)
+    assert len(site.places[OTHER].files) == 4 and not room.kept_by_group()["students"]
+
+
+@known("journal/collect-holds-successors.md")
+def test_an_output_that_was_removed_before_a_restore_does_not_count_as_staying():
+    site = Redone()
+    saved = site.back_up()
+    site.collect()
+    site.lose(site.new)
+    site.restore(saved)
+    site.wait(2_000)
+    need(not site.there())
+    assert not site.status("reco").collects_stopped

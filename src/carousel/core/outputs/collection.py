@@ -30,7 +30,8 @@ from carousel.units import count
 def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r.Record], int]:
     """Give the words, the records and the number of outputs that the command comes to."""
     campaign = catalog.campaign(command.campaign)
-    if not (members := [member for member in scope(campaign) if member.destination]):
+    ends = _end_of_holds(now, campaign) if command.unreplaced else []
+    if not ((members := [member for member in scope(campaign) if member.destination]) or ends):
         raise Conflict(f"{campaign.name} has no destination")
     if held := forgotten_redo(campaign):
         raise Conflict(f"a restore has forgotten a redo of {held.name}: see `carousel status`")
@@ -73,7 +74,7 @@ def collect(now: float, catalog: Catalog, command: Collect) -> tuple[str, list[r
     if unlisted_members := [it for it in members if _has_no_manifests(it)]:
         records += [r.OutputsFlagged(now, it.id, b"", TaskFlag.DOOMED) for it in unlisted_members]
         words += "; its destination gets the manifests that it lacks"
-    if command.unreplaced and (ends := _end_of_holds(now, campaign)):
+    if ends:
         records += ends
         words += "; no removal goes on at a former place, and no superseded output is held any more"
     kept = {

@@ -14,6 +14,8 @@ import shlex
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
+import numpy as np
+
 from carousel.core.catalog import mentions
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -28,6 +30,7 @@ from carousel.core.outputs.lookout import Lookout
 from carousel.core.outputs.needs import Need, Needs, Tasks
 from carousel.core.outputs.order_runner import Listeners
 from carousel.core.outputs.outlet import Outlet
+from carousel.core.outputs.owed import flagged
 from carousel.core.outputs.read_back import ReadBack
 from carousel.core.outputs.readings import Reading
 from carousel.core.outputs.redirect import may_make_intermediates
@@ -276,17 +279,28 @@ class Deliveries:
         couriers = map(self._couriers.get, self._couriers if campaigns is None else campaigns)
         return [alarm for courier in couriers if courier for alarm in self._alarms(courier)]
 
+    def removal_alarms(self) -> Iterator[Alarm]:
+        """Yield the alarms of removals at former places. A campaign has one alarm of a kind."""
+        for alarm in self._holds.alarms():
+            own = self.alarms([self._context.catalog.campaign_ids[alarm.subject]])
+            if all(it.kind != alarm.kind for it in own):
+                yield alarm
+
     def describe(self, status: CampaignStatus) -> None:
         """A campaign has not ended while its destination lacks an output that is not lost, or
         while its manifests are behind.
         """
         campaign = self._context.catalog.campaign(status.name)
         status.collects_stopped = campaign.facts.collects_stopped
+        if decided := campaign.being_removed():  # its clerk counts those that are still doomed
+            status.uncollected = int(
+                (~flagged(campaign, np.unique(decided), TaskFlag.DOOMED)).sum()
+            )
         if (courier := self._couriers.get(campaign.id)) is None:
             return
         status.undelivered, alarms = courier.owed, self._alarms(courier)
         if courier.campaign.facts.collects:
-            status.uncollected = self._clerks[courier.campaign.id].left(TaskFlag.DOOMED)
+            status.uncollected += self._clerks[courier.campaign.id].left(TaskFlag.DOOMED)
         left, held = self._left(courier) if status.ended else ("", False)
         may_be_held = status.state == "held" or status.why.limit == "parent"
         status.delivers = may_be_held and self._is_delivering(campaign)

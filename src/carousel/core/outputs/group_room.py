@@ -22,7 +22,7 @@ from carousel.core.catalog.groups import RoomLeft
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.outputs.deletion import MAX_NAMED
-from carousel.core.outputs.needs import PAGE_TASKS, count_removed, pages
+from carousel.core.outputs.needs import PAGE_TASKS, count_held, count_removed, pages
 from carousel.core.outputs.room import capacity_bytes
 from carousel.protocol.storage import FREE_AGAIN_FRACTION
 
@@ -38,7 +38,7 @@ class GroupRoom:
     def __init__(self, context: Context, is_starved: Callable[[Campaign], bool]) -> None:
         """`is_starved` says whether a step can do nothing until it gets further outputs."""
         self._context, self._catalog, self._is_starved = context, context.catalog, is_starved
-        self.group_of = self._catalog.group_of
+        self.group_of, context.quota_left = self._catalog.group_of, self.quota_left
         self._removed: dict[int, dict[int, int]] = {}  # by campaign, then by a page's first task
         self._stale: dict[int, set[int]] = {}  # likewise: pages to count again
         self._counted: dict[int, tuple[str, bool, int]] = {}  # by root: group, passing, bytes
@@ -96,7 +96,7 @@ class GroupRoom:
         removed = self._removed[campaign.id]
         for start in self._stale.pop(campaign.id, ()):
             removed[start] = count_removed(campaign, slice(start, start + PAGE_TASKS))
-        kept = sum(campaign.facts.counts[COMMITTED:]) - sum(removed.values())
+        kept = sum(campaign.facts.counts[COMMITTED:]) - sum(removed.values()) + count_held(campaign)
         return int(kept * campaign.mean_output_bytes)
 
     def kept_by_group(self) -> Counter[str]:
@@ -115,6 +115,11 @@ class GroupRoom:
     def is_refused(self, root: Campaign) -> bool:
         """Say whether a destination has refused outputs of it, which stay until its owner acts."""
         return any(map(self._context.is_refused, root.family))
+
+    def is_collecting(self, group: str) -> bool:
+        """Say whether a `collect` takes some of the group's room for the time being."""
+        roots = (self._catalog.campaigns[n] for n, its in self._counted.items() if its[0] == group)
+        return any(root.facts.holds and any(map(count_held, root.family)) for root in roots)
 
     def _count(self) -> None:
         catalog, changes = self._catalog, self._catalog.changes

@@ -6,6 +6,7 @@ seen at their places or delivered again. So a removal may land at any time.
 See journal/collect-holds-successors.md.
 """
 
+import shlex
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
@@ -16,10 +17,11 @@ import numpy as np
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag
-from carousel.core.catalog.state import COMMITTED, Catalog
+from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.succession import Counts, is_delivered, unvouched
 from carousel.core.context import Context, Sighting
 from carousel.core.outputs import routines
+from carousel.core.outputs.batches import Batches, Successors
 from carousel.core.outputs.collection import succeeded
 from carousel.core.outputs.lookout import LOOK_OUTPUTS
 from carousel.core.outputs.needs import Tasks, kept
@@ -31,13 +33,9 @@ from carousel.core.outputs.remover import Remover
 from carousel.core.outputs.routines import Routine, pause
 from carousel.core.outputs.two_copies import TwoCopies
 from carousel.core.peers.node import LiveNode
+from carousel.protocol.alarms import Alarm
 from carousel.protocol.delivery import Entry, doomed_paths
 
-# A batch's successors take at most this much of the room on the emptiest node, which reads them.
-ROOM_FRACTION = 1 / 4
-BATCH_BYTES = 16 << 30  # and at most this, unless they are recalled from tape, which is slow
-
-Successors = dict[Campaign, Tasks]
 Secured = Callable[[Tasks, Tasks], None]
 
 
@@ -71,6 +69,15 @@ class Holds:
     def gone(self, node: LiveNode) -> None:
         for hold in self._by_id.values():
             hold.remover.runner.gone(node)
+
+    @property
+    def incoming_bytes(self) -> float:
+        return sum(hold.incoming_bytes for hold in self._by_id.values())
+
+    def alarms(self) -> list[Alarm]:
+        """Return an alarm for each campaign with a failing removal that its clerk has left."""
+        alarms = filter(None, (hold.alarm() for hold in self._by_id.values()))
+        return list({alarm.subject: alarm for alarm in alarms}.values())
 
     def removing(self, campaign: Campaign) -> "Hold | None":
         """Return the hold that is removing the campaign's files from its present places."""
@@ -112,11 +119,37 @@ class Hold:
         self._lost_successors = ""  # words for any that were lost after the decision
         self._missed = defaultdict[Campaign, list[int]](list)  # by a look since the removal
         self._owed_again = defaultdict[Campaign, list[int]](list)  # those of them that stood
+        self._ledger_trouble = ""
         self.look_outages: dict[Campaign, str] = {}
+        self.incoming_bytes = 0.0  # of the successors that it is reading back, for one copy
 
     @property
     def outage(self) -> str:
-        return self._copies.outage or self._lost_successors or self.remover.runner.outage
+        own = self._ledger_trouble or self._lost_successors
+        return self._copies.outage or own or self.remover.runner.outage
+
+    def alarm(self) -> Alarm | None:
+        """Tell of a failing removal whose campaign has left the place, even if it has come back."""
+        if not ((removal := self.removal) and self.outage):
+            return None
+        campaign = self._context.catalog.campaigns[removal.campaign]
+        tasks = np.array([it.task for it in removal.paths], np.int64)
+        is_former = not is_at_present_places(campaign, removal)
+        if not is_former and flagged(campaign, tasks, TaskFlag.DOOMED).any():
+            return None
+        message = (
+            f"`collect` cannot remove superseded files of {campaign.name} from "
+            f"{' and '.join(removal.destination.urls)}, and keeps trying ({self.outage}). "
+            "The nodes keep their successors meanwhile"
+        )
+        if not is_former:
+            return Alarm("delivery_failing", campaign.name, message)
+        message += (
+            ". If that place is gone for good, --unreplaced gives the removal up. It also "
+            "collects any outputs with no successor at the present destination"
+        )
+        cure = f"carousel collect {shlex.quote(campaign.name)} --unreplaced"
+        return Alarm("delivery_failing", campaign.name, message, (cure,))
 
     @property
     def removal(self) -> r.RemovalDecided | None:
@@ -168,11 +201,20 @@ class Hold:
             return np.isin(rows, self._held(heir))
 
         context, unreplaced = self._context, campaign.facts.collects_unreplaced
-        tasks, successors = _first_batch(context, campaign, tasks, counts)
+        batches = Batches(context, self._copies, campaign, counts)
+        while isinstance(sizes := (yield from batches.sizes(tasks)), str) and wanted():
+            self._ledger_trouble = sizes
+            yield pause(context, context.durations.delivery_outage.last_s)
+        self._ledger_trouble = ""
+        if isinstance(sizes, str) or not wanted():
+            return tasks[:0], tasks[:0]
+        batch = batches.first(tasks, sizes, self._holds.incoming_bytes)
+        tasks, successors, self.incoming_bytes = batch
         for heir, rows in successors.items():
             context.record(r.SuccessorsHeld(context.now, heir.id, self._id, r.pack(rows)))
         for heir, rows in successors.items():
             self._release(heir, (yield from self._copies.get(heir, rows, wanted)))
+        self.incoming_bytes = 0
         if not wanted():
             return tasks[:0], tasks[:0]
         self._is_checked = True
@@ -288,34 +330,3 @@ def _is_for_a_place(heir: Campaign, rows: Tasks) -> Mask:
 
 def _may_be_had(heir: Campaign, rows: Tasks) -> Mask:
     return _is_for_a_place(heir, rows) | kept(heir, rows)
-
-
-def _first_batch(
-    context: Context, campaign: Campaign, tasks: Tasks, counts: Counts
-) -> tuple[Tasks, Successors]:
-    """Return the first of these tasks, and their successors. There is at least one task."""
-    free = (it.output_limit_bytes - it.output_bytes for it in context.nodes if it.accepting)
-    room_bytes = ROOM_FRACTION * max(free, default=0)
-    while True:
-        successors = _successors_of(context.catalog, campaign, tasks, counts)
-        size_bytes = sum(heir.mean_output_bytes * len(rows) for heir, rows in successors.items())
-        on_tape = any(heir.destination and heir.destination.tape_urls for heir in successors)
-        if len(tasks) == 1 or (size_bytes <= room_bytes and (on_tape or size_bytes <= BATCH_BYTES)):
-            return tasks, successors
-        tasks = tasks[: len(tasks) // 2]
-
-
-def _successors_of(
-    catalog: Catalog, campaign: Campaign, tasks: Tasks, counts: Counts
-) -> Successors:
-    """Return the standing outputs that replace those of these tasks whose successors all count."""
-    found: Successors = {}
-
-    def note(heir: Campaign, rows: Tasks) -> Mask:
-        if len(standing := rows[(heir.state[rows] == COMMITTED) & counts(heir, rows)]):
-            found[heir] = np.union1d(found.get(heir, standing), standing)
-        return counts(heir, rows)
-
-    if len(replaced := tasks[succeeded(catalog, campaign, tasks, counts)]):
-        succeeded(catalog, campaign, replaced, note)
-    return found

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from itertools import islice
+from typing import TypeGuard
 
 import numpy as np
 
@@ -33,6 +34,16 @@ MAX_COLLECTED_BY_NAME = 50_000  # more are found by listing the nodes, a page at
 DEGRADED_CAMPAIGNS_SHOWN = 3
 _VOIDING = (r.Phase.CANCELLED, r.Phase.SUSPENDED)
 _ANY_NEED = (Need.MOVE, Need.SPREAD, Need.COPY, Need.STRANDED, Need.MISSING)
+
+_EndOfDoubt = r.ManifestsRead | r.OutputsAccepted | r.OutputsFlagged | r.OutputsUnflagged
+
+
+def _may_end_doubt_of_holds(record: r.Record) -> TypeGuard[_EndOfDoubt]:
+    if isinstance(record, r.OutputsFlagged):
+        return bool(record.flags & r.TaskFlag.COLLECTED)
+    if isinstance(record, r.OutputsUnflagged):
+        return bool(record.flags & r.TaskFlag.DOOMED)
+    return isinstance(record, r.ManifestsRead | r.OutputsAccepted)
 
 
 class OutputKeeper:
@@ -164,6 +175,8 @@ class OutputKeeper:
             self._needs.review_nodes()
         elif isinstance(record, r.PhaseChanged) and record.phase in _VOIDING:
             self._list_own(record.campaign)
+        if self._context.catalog.site.restored_floor and _may_end_doubt_of_holds(record):
+            self._list_after_restore(campaigns[record.campaign].root)
 
     def advance(self) -> None:
         context, needs = self._context, self._needs
@@ -266,6 +279,7 @@ class OutputKeeper:
 
     def alarms(self, *, deliveries: bool = True) -> list[Alarm]:
         context, alarms = self._context, self.deliveries.alarms() if deliveries else []
+        alarms += self.deliveries.removal_alarms()
         self._catch_up()
         for campaign in self._needs.unread():
             alarms += self._losses.alarms(campaign)
@@ -346,6 +360,12 @@ class OutputKeeper:
     def _list_own(self, campaign: int) -> None:
         for peer in self._context.node_at:
             self._reconciler.start_for(peer, campaign)
+
+    def _list_after_restore(self, root: Campaign) -> None:
+        """Collect the copies that stayed in case a forgotten `collect` was holding them."""
+        if root.facts.manifests_read is not None and not verdicts.may_lack_holds(root):
+            for member in root.family:
+                self._list_own(member.id)
 
     def _tidy_full_nodes(self) -> None:
         context = self._context

@@ -99,6 +99,13 @@ def count_removed(campaign: Campaign, tasks: slice) -> int:
     return int(np.count_nonzero((campaign.state[tasks] >= COMMITTED) & (dropped | unheld)))
 
 
+def count_held(campaign: Campaign) -> int:
+    """Count the dropped outputs that take room again, since a `collect` holds them."""
+    if not len(held := campaign.held()):
+        return 0
+    return int(np.count_nonzero(kept(campaign, held) & (campaign.flags[held] & DROPPED != 0)))
+
+
 def pages(campaign: Campaign) -> Iterator[slice]:
     """None for a campaign without a commit."""
     if (campaign.sealed and campaign.label.kept_bytes) or any(campaign.facts.counts[COMMITTED:]):

@@ -13,11 +13,11 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE
 from carousel.core.context import Context
-from carousel.core.interface import Commit, Lookup
+from carousel.core.interface import Commit
 from carousel.core.outputs import parcels
 from carousel.core.outputs.needs import Tasks
 from carousel.core.outputs.owed import flagged
-from carousel.core.outputs.routines import Resume, Routine, Start
+from carousel.core.outputs.routines import Routine, look_up
 from carousel.protocol.delivery import Entry
 from carousel.protocol.location import place_of
 
@@ -42,7 +42,7 @@ class Predecessors:
         """Return their entries, or the reason why the ledger cannot be read."""
         entries = []
         for member, rows in untold.items():
-            commits: list[Commit] | str = yield self._looking_up(member, rows)
+            commits: list[Commit] | str = yield look_up(self._context, member, rows)
             if isinstance(commits, str):
                 return commits
             packed = parcels.parcels(self._context.catalog, member, commits)
@@ -55,12 +55,6 @@ class Predecessors:
 
     def _is_told(self, member: Campaign, rows: Tasks) -> Tasks:
         return flagged(member, rows, TaskFlag.RETRACTED) & (member.place == self._place)
-
-    def _looking_up(self, member: Campaign, rows: Tasks) -> Start:
-        def start(resume: Resume) -> None:
-            self._context.ready.lookups.append(Lookup(member.id, rows, resume))
-
-        return start
 
     def _earlier(self, rows: Tasks) -> Iterator[tuple[Campaign, Tasks]]:
         """Yield the same tasks' rows in each earlier campaign that has ever delivered here."""

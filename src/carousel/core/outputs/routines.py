@@ -8,7 +8,10 @@ from collections.abc import Callable, Generator
 from functools import partial
 from typing import Any, TypeVar
 
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
+from carousel.core.interface import Lookup
+from carousel.core.outputs.needs import Tasks
 
 T = TypeVar("T")
 Resume = Callable[[Any], None]
@@ -31,3 +34,10 @@ def run(context: Context, routine: Routine[None], answer: Any = None) -> None:
 
 def pause(context: Context, seconds: float) -> Start:
     return lambda resume: context.timers.set(context.now + seconds, resume, None)
+
+
+def look_up(
+    context: Context, campaign: Campaign, tasks: Tasks, most_files: int | None = None
+) -> Start:
+    """The routine is sent the tasks' commits, or the reason why the ledger cannot be read."""
+    return lambda then: context.ready.lookups.append(Lookup(campaign.id, tasks, then, most_files))

@@ -6,9 +6,9 @@ from itertools import count
 
 import numpy as np
 
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.context import Context, Heard, Sighting
-from carousel.core.outputs.needs import Need, Needs, Tasks, keys_of
+from carousel.core.outputs.needs import Need, Needs, Tasks, Worth, kept, keys_of
 from carousel.core.outputs.repair import SLOWEST_BYTES_PER_S
 from carousel.core.outputs.routines import Resume, Routine, pause
 from carousel.core.peers.node import LiveNode
@@ -35,6 +35,11 @@ class TwoCopies:
         """Tell whether the catalog counts two good copies of each of these outputs."""
         return bool((self._needs.of_pairs(campaign.holders[tasks]) < Need.COPY).all())
 
+    def bare(self, campaign: Campaign, tasks: Tasks) -> Tasks:
+        """Return the tasks whose outputs have no copy that counts."""
+        lacking = self._needs.of_pairs(campaign.holders[tasks]) >= Need.STRANDED
+        return np.extract(lacking | ~kept(campaign, tasks), tasks)
+
     def get(self, campaign: Campaign, tasks: Tasks, wanted: Callable[[], bool]) -> Routine[Tasks]:
         """Return the tasks whose outputs cannot be had, or were unchecked when `wanted` ended."""
         context, lacking = self._context, tasks[:0]
@@ -42,12 +47,14 @@ class TwoCopies:
             if not wanted():
                 break
             outage, pauses = "", context.durations.delivery_outage
-            if len(bare := tasks[self._needs.of_pairs(campaign.holders[tasks]) >= Need.STRANDED]):
+            if len(bare := self.bare(campaign, tasks)):
                 sighting = Sighting(np.zeros(len(bare), np.bool_))
                 if campaign.destination:
                     sighting = yield partial(self._read_back, campaign, bare)
                 if not (outage := sighting.trouble):
-                    lacking = np.union1d(lacking, bare[~(sighting.seen | sighting.put_off)])
+                    missed = bare[~(sighting.seen | sighting.put_off)]
+                    missed, outage = yield from self._search_nodes(campaign, missed)
+                    lacking = np.union1d(lacking, missed)
                     tasks = np.setdiff1d(tasks, lacking)
                 if sighting.put_off.any():
                     pauses = context.durations.delivery_archive
@@ -59,6 +66,30 @@ class TwoCopies:
             yield pause(context, pauses.after(tries))
         self.outage = ""
         return np.union1d(lacking, tasks)
+
+    def _search_nodes(self, campaign: Campaign, tasks: Tasks) -> Routine[tuple[Tasks, str]]:
+        """Take up the copies of holds that a restore has forgotten. Return the tasks of which no
+        node has such a copy, and words for any node that did not answer.
+        """
+        context, needs = self._context, self._needs
+        older = tasks[campaign.attempt[tasks] < context.catalog.site.restored_floor]
+        nodes = np.flatnonzero(needs.worth > Worth.GONE).tolist()
+        if not (len(older) and nodes):
+            return tasks, ""
+        asked = dict.fromkeys(nodes, older)
+        missing: dict[int, list[int]] = yield partial(self._ask_all, campaign, asked)
+        for node, attempts in missing.items():
+            found = self.bare(campaign, older[~np.isin(campaign.attempt[older], attempts)])
+            needs.set_holders(campaign, found, np.full((len(found), 2), [node, NO_NODE], np.int16))
+        tasks = self.bare(campaign, tasks)
+        silent = [context.nodes[node].facts.name for node in nodes if node not in missing]
+        if silent and np.isin(older, tasks).any():
+            outage = (
+                f"{silent[0]} may have the last copies of successors, and does not answer: "
+                f"bring it back, or give `carousel node destroyed {silent[0]}`"
+            )
+            return np.setdiff1d(tasks, older), outage
+        return tasks, ""
 
     def _check(self, campaign: Campaign, tasks: Tasks) -> Routine[tuple[Tasks, str]]:
         """Have the holders read their copies through. Return the tasks that did not pass twice,

@@ -58,6 +58,8 @@ def why_held(of: Observed, queue: TaskQueue) -> Why | None:
         return None
     if not any(_is_stopped(of, of.queues.all[it.id]) for it in root.family if not it.ended):
         return None
+    if of.group_room.is_collecting(name):
+        return None
     largest = of.group_room.largest(name)
     if any(_may_free_room(of, it) for it in {parent, *producing}) or any(
         it.destination and it.destination.drop and of.group_room.is_delivering(it.root)
