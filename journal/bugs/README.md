@@ -1147,3 +1147,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [broken-host-is-still-believed](broken-host-is-still-believed.md) | A host that worked and then broke gets sound tasks held |
 | [new-leader-holds-sound-task](new-leader-holds-sound-task.md) | After a failover, bad hosts get a sound task held |
 | [lone-bad-host-commits-in-silence](lone-bad-host-commits-in-silence.md) | A bad host that was alone at the start committed cut outputs in silence |
+| [restore-forgets-a-hold](restore-forgets-a-hold.md) | A restore freed the copies that a `collect` was holding |
