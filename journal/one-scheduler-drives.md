@@ -85,3 +85,93 @@ The rule that a campaign with no run time is due in two hours was not switched o
 - A campaign with a backlog was judged sated once, and then stood last for weeks: site 7004 took 46.7 days, not 37.9. Such a campaign is now judged again every ten minutes.
 - Cuts for critical campaigns cost `series` 3,000 mounts, although drives fall free there every few seconds. A campaign now cuts only after ten minutes without a new turn.
 - Two campaigns could take one cartridge from each other for ever, at one instant, because each hand-over changed their groups' standing. A turn now reads one file before it can be cut or taken over.
+
+## Results on fresh seeds
+
+These are of the model at 155a5718, on seeds that were not used for tuning. The referee found no violation in any of them.
+The plan was three seeds for each workload. CPU time allowed that only for the corners and for crowd2.py. The public and hard workloads have two seeds, and crowd.py has one.
+
+```sh
+python bench/corners.py crush site --seed 101 --files 100000
+python bench/model/one.py site trace
+python bench/referee.py site trace
+```
+
+**Corners**, on seeds 101, 102 and 103. The target is 1.05 times the better rival, and the worst ratio is 1.02.
+
+| Workload | Model | 0.5.0 | policy.py |
+| --- | --- | --- | --- |
+| `bigslow`, days | 40.11, 40.09, 40.11 | 40.50, 40.45, 40.47 | 40.20, 40.23, 40.22 |
+| `newcomer`, end of `reco` | 15.09, 15.14, 14.95 | 21.65, 21.37, 21.64 | 15.07, 14.81, 15.17 |
+| `crush`, end of `reco` | 22.36, 22.12, 22.33 | 22.22, 22.25, 22.26 | 22.68, 22.72, 22.62 |
+| `hugeflats`, days | 14.27, 14.28, 14.50 | 18.43, 18.23, 20.12 | 15.46, 15.36, 15.21 |
+
+**Crowds**, with express.py in brackets. The targets are 1.02 for the end and 1.1 for the p99 wait, and all rows meet them.
+The waits of `flood` and `deluge` are those of the groups beside the flood.
+An earlier version ran crowd2.py on seeds 101 to 103 and missed the end by 1%. Some rules changed after that, so this table has new seeds.
+
+| Workload | Seed | End, days | Median wait, minutes | p99 wait |
+| --- | --- | --- | --- | --- |
+| `flood` | 104 | 7.42 (7.35) | 18.4 (18.0) | 49.7 (49.5) |
+| | 105 | 7.32 (7.26) | 19.1 (18.5) | 49.3 (54.8) |
+| | 106 | 7.53 (7.41) | 18.5 (18.3) | 48.0 (51.9) |
+| `series` | 104 | 2.60 (2.61) | 7.7 (6.5) | 130 (127) |
+| | 105 | 2.55 (2.56) | 8.4 (6.6) | 120 (122) |
+| | 106 | 2.57 (2.58) | 8.5 (6.7) | 137 (132) |
+| `analysis` | 101 | 6.64 (6.60) | 11.9 (11.6) | 21.4 (21.8) |
+| `deluge` | 101 | 6.54 (6.45) | 11.7 (11.8) | 20.3 (20.9) |
+| `picks` | 101 | 5.16 (5.09) | 9.9 (9.4) | 26.2 (27.5) |
+
+In the last three, `calib` ends on day 2.08, 1.94 and 2.15, which is under half of the rival's time.
+The rival was not run on a fresh `monday`. On the small `monday` of seed 1, an earlier version had 1.007 for the end and 1.06 for the p99.
+
+**Public and hard workloads**, with 0.5.0 in brackets.
+
+| Workload | Figure | Seed 101 | Seed 102 |
+| --- | --- | --- | --- |
+| `helix` | days | 13.61 (13.71) | 13.71 (13.74) |
+| `urgent` | days | 13.76 (13.76) | 13.80 (13.73) |
+| `urgent` | end of `skim` | 2.96 (3.85) | 3.18 (3.82) |
+| `tight` | days | 13.61 (13.71) | 13.72 (13.74) |
+| `late` | days | 16.92 (16.77) | 16.85 (16.78) |
+| `late` | end of `reco` | 14.54 (13.48) | 14.83 (13.52) |
+| `joined` | days | 13.48 (13.52) | 13.46 (13.54) |
+| `scattered` | days | 13.86 (13.82) | 13.88 (13.90) |
+| `sparse` | days | 0.82 (0.82) | 0.90 (0.91) |
+| `busy` | days | 20.00 (19.73) | 19.70 (19.71) |
+| `stalled` | days | 13.56 (13.52) | 13.52 (13.55) |
+| `slow` | days | 13.72 (13.72) | 13.72 (13.72) |
+| `hold` | days | 15.11 (15.07) | 15.52 (15.49) |
+| `hold` | end of `survey` | 7.65 (7.62) | 7.19 (7.32) |
+| `aside` | days | 15.43 (15.43) | 15.44 (15.41) |
+| `aside` | end of `reco` | 13.89 (13.52) | 13.91 (13.56) |
+| `trickle` | days | 40.19 (40.29) | 40.20 (40.23) |
+| `outranked` | days | 40.06 (40.33) | 40.07 (40.38) |
+| `outranked` | end of `reco` | 29.35 (29.51) | 29.71 (29.87) |
+| `dominoes` | end of `reco` | 32.07 (30.04) | 32.60 (30.01) |
+| `overlap` | end of `reco` | 16.24 (16.18) | 16.20 (16.18) |
+| `conditions` | end of `reco` | 27.22 (26.46) | 27.15 (26.33) |
+| `nights` | days | 41.08 (41.18) | 41.16 (41.04) |
+| `interrupted` | days | 14.34 (13.89) | 14.31 (13.82) |
+| `latepass` | days | 26.13 (26.10) | 26.13 (26.17) |
+| `latepass` | end of `reco` | 16.93 (16.49) | 17.05 (16.47) |
+| `latecomers` | mean end | 15.42 (15.44) | 15.42 (15.43) |
+| `survey` | days | 40.18 (40.19) | 40.17 (40.34) |
+
+Helix at its usual size of a million files takes 67.32 days and 6,178 mounts on seed 102, against a target of 67.5. The other workloads were not run at that size.
+On seed 101, `joined` takes 1,322 mounts (1,413), and `scattered` 4,166 (4,086).
+The two joins of `pairs.py` ran only on seed 1: `paireven` takes 40.49 days (40.87), and `pairthin` 27.36 (27.52).
+
+## What is missed
+
+| Miss | Cause |
+| --- | --- |
+| `interrupted` takes 3% longer than under 0.5.0. | On a site with requests, a production may have only 55% of the room open. With 24 drives that is too little, and the drives idle for 2.6% of the time. Before that limit it took 13.84 days against 13.81. |
+| `reco` ends 7% later in `dominoes`. | Sick, urgent campaigns keep their priority, and take whatever drive time their room allows. The mounts are no longer the cause. What the rest costs was not measured. |
+| `reco` ends 8 to 10% later in `late`, and 3% later in `latepass` and `aside`. The site's end is within 1%. | Not traced. The likely cause is that the shorter campaign gets its second reads before the older one has ended. |
+| `reco` ends 3% later in `conditions`, on day 27.2. The target in docs/performance.md is 27.0. | Not traced. The first model had the same figure. |
+| `busy` takes 1.4% longer on one seed of two. | Not traced. |
+| The median wait of `series` is 18 to 27% above the rival's. | Not traced. It is not the wait for an errand: without that wait, small `series` has the same median. |
+| A crowd still costs more than its own drive time. | In `trains`, about 600 of 880 visits for requests cut a sweep short, and each cut is one more mount. Most requests come alone, so there is no errand to wait for. Sweeping on after them is slower for linked tasks. |
+
+Deadlines have a test, and were compared on only five random sites, with an earlier version. It met 10 of 11, and 0.5.0 met 9.
