@@ -121,9 +121,9 @@ An earlier version ran crowd2.py on seeds 101 to 103 and missed the end by 1%. S
 | `analysis` | 101 | 6.64 (6.60) | 11.9 (11.6) | 21.4 (21.8) |
 | `deluge` | 101 | 6.54 (6.45) | 11.7 (11.8) | 20.3 (20.9) |
 | `picks` | 101 | 5.16 (5.09) | 9.9 (9.4) | 26.2 (27.5) |
+| `monday` | 101 | 4.37 (4.37) | 43.4 (43.3) | 189 (182) |
 
-In the last three, `calib` ends on day 2.08, 1.94 and 2.15, which is under half of the rival's time.
-The rival was not run on a fresh `monday`. On the small `monday` of seed 1, an earlier version had 1.007 for the end and 1.06 for the p99.
+In the last four, `calib` ends on day 2.08, 1.94, 2.15 and 2.06, which is under half of the rival's time.
 
 **Public and hard workloads**, with 0.5.0 in brackets.
 
@@ -158,7 +158,7 @@ The rival was not run on a fresh `monday`. On the small `monday` of seed 1, an e
 | `latecomers` | mean end | 15.42 (15.44) | 15.42 (15.43) |
 | `survey` | days | 40.18 (40.19) | 40.17 (40.34) |
 
-Helix at its usual size of a million files takes 67.32 days and 6,178 mounts on seed 102, against a target of 67.5. The other workloads were not run at that size.
+Helix at its usual size of a million files takes 67.26 and 67.32 days on seeds 101 and 102, against a target of 67.5. The other workloads were not run at that size.
 On seed 101, `joined` takes 1,322 mounts (1,413), and `scattered` 4,166 (4,086).
 The two joins of `pairs.py` ran only on seed 1: `paireven` takes 40.49 days (40.87), and `pairthin` 27.36 (27.52).
 
@@ -166,9 +166,9 @@ The two joins of `pairs.py` ran only on seed 1: `paireven` takes 40.49 days (40.
 
 | Miss | Cause |
 | --- | --- |
-| `interrupted` takes 3% longer than under 0.5.0. | On a site with requests, a production may have only 55% of the room open. With 24 drives that is too little, and the drives idle for 2.6% of the time. Before that limit it took 13.84 days against 13.81. |
-| `reco` ends 7% later in `dominoes`. | Sick, urgent campaigns keep their priority, and take whatever drive time their room allows. The mounts are no longer the cause. What the rest costs was not measured. |
-| `reco` ends 8 to 10% later in `late`, and 3% later in `latepass` and `aside`. The site's end is within 1%. | Not traced. The likely cause is that the shorter campaign gets its second reads before the older one has ended. |
+| `interrupted` takes 3 to 4% longer than under 0.5.0. | On a site with requests, a production may have only 55% of the room open. With 24 drives that is too little, and the drives idle for 2.6% of the time. Before that limit it took 13.84 days against 13.81. |
+| `reco` ends 7 to 9% later in `dominoes`. | Sick, urgent campaigns keep their priority, and take whatever drive time their room allows. The mounts are no longer the cause. What the rest costs was not measured. |
+| `reco` ends 8 to 10% later in `late`, and 3 to 4% later in `latepass` and `aside`. The site's end is within 1%. | Not traced. The likely cause is that the shorter campaign gets its second reads before the older one has ended. |
 | `reco` ends 3% later in `conditions`, on day 27.2. The target in docs/performance.md is 27.0. | Not traced. The first model had the same figure. |
 | `busy` takes 1.4% longer on one seed of two. | Not traced. |
 | The median wait of `series` is 18 to 27% above the rival's. | Not traced. It is not the wait for an errand: without that wait, small `series` has the same median. |
