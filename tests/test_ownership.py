@@ -14,8 +14,8 @@ ORDER = [
     "__init__", "catalog", "durations", "portions", "seats",
     "interface", "timers", "peers/presence",
     "peers/node", "context", "plan", "peers", "buffer", "tasks", "recall", "outputs", "steps",
-    "campaigns", "people", "parts", "forecast", "views", "scheduler", "engine", "outbox",
-    "validate",
+    "campaigns", "people", "parts", "forecast", "blocks", "views", "scheduler", "engine",
+    "outbox", "validate",
 ]  # fmt: skip
 # Classes whose fields only one module of their folder writes, since a transition table guards them.
 PRIVATE = {"Copy": "buffer/copies", "Store": "buffer/copies", "Backlog": "tasks/backlog"}

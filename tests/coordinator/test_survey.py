@@ -151,7 +151,7 @@ async def test_other_alarms_of_its_kind_hide_none_that_a_hook_follows(crowd, mon
     monkeypatch.setattr(notices, "CLEAR_AFTER_S", 0)
     stalled = {"c10"}
     monkeypatch.setattr(
-        "carousel.core.views.stalls.Stalls.stalled", lambda _, it, why: it.campaign.name in stalled
+        "carousel.core.blocks.stalls.Stalls.stalled", lambda _, it, why: it.campaign.name in stalled
     )
     for name, about in (("all", None), ("one", "c11")):
         (rig.folder / name).touch()
@@ -169,7 +169,7 @@ async def test_the_alarm_of_a_campaign_that_is_on_no_page_comes_and_goes(crowd, 
     _, client = crowd
     stalled = {"c01"}
     monkeypatch.setattr(
-        "carousel.core.views.stalls.Stalls.stalled", lambda _, it, why: it.campaign.name in stalled
+        "carousel.core.blocks.stalls.Stalls.stalled", lambda _, it, why: it.campaign.name in stalled
     )
 
     async def until_alarms(subjects: list[str]) -> None:

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.core.blocks.sweep_report import SweepReport
 from carousel.core.buffer.store import Copy, Store
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
@@ -47,6 +48,7 @@ class Scheduler(Observed):
         super().__init__(context)
         self._context = context
         self.figures = Figures(context, self)
+        self.recall = SweepReport(context, self, self.figures.stalls)
         self._usual_failures = UsualFailures(
             context,
             (self.queues, self.workforce, self.dispatcher),

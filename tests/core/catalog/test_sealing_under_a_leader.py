@@ -89,7 +89,7 @@ def test_a_leader_keeps_nothing_for_the_requests_that_have_ended(monkeypatch, ca
         return lengths(site)
 
     site = Site(tidy(20), shares=(1_000,) * 3)
-    monkeypatch.setattr("carousel.core.views.stalls.CAMPAIGNS_PER_LOOK_S", 5)
+    monkeypatch.setattr("carousel.core.blocks.stalls.CAMPAIGNS_PER_LOOK_S", 5)
     before = end(range(5))
     grown = {name for name, more in (end(range(5, 35)) - before).items() if more >= 25}
     assert grown <= {"Worker.payloads"}  # a number each, for as long as the connection lasts

@@ -2,8 +2,8 @@
 
 import pytest
 
+from carousel.core.blocks import stalls
 from carousel.core.catalog.records import TaskState
-from carousel.core.views import stalls
 from carousel.protocol.commands import HoldCartridge, Limit
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, inventory, tidy

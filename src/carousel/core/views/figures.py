@@ -11,6 +11,7 @@ from typing import Literal
 
 import numpy as np
 
+from carousel.core.blocks.stalls import Stalls, committed
 from carousel.core.buffer.store import ORDERED
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.claims import unfinished_supplier
@@ -31,7 +32,6 @@ from carousel.core.views.groups import GroupFigures
 from carousel.core.views.libraries import outage
 from carousel.core.views.observed import Observed, Ranking
 from carousel.core.views.peers import tape_services
-from carousel.core.views.stalls import Stalls, committed
 from carousel.core.views.steps import makers, stopped_by_parent
 from carousel.core.views.unknowns import out_of_reach, why_unknown
 from carousel.core.views.wanted import WantedSlots

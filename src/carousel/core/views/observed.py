@@ -3,9 +3,10 @@
 from functools import cache, cached_property
 from typing import Protocol
 
+from carousel.core.blocks.stalls import Stalls
 from carousel.core.parts import Parts
+from carousel.core.recall.report import RecallReport
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.core.views.stalls import Stalls
 
 
 class Ranking:
@@ -55,3 +56,4 @@ class Measurements(Protocol):
 
 class Observed(Parts):
     figures: Measurements
+    recall: RecallReport

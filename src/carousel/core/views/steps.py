@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 from msgspec.structs import replace
 
+from carousel.core.blocks.stalls import has_work
 from carousel.core.catalog.account import is_final
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import (
@@ -19,7 +20,6 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views import group_limit, step_holds
 from carousel.core.views.behind import Behind, Reason, names
 from carousel.core.views.observed import Observed
-from carousel.core.views.stalls import has_work
 from carousel.protocol.status import Why
 from carousel.units import count
 

@@ -2,6 +2,7 @@
 
 import math
 
+from carousel.core.blocks.stalls import committed
 from carousel.core.context import Context
 from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
@@ -9,7 +10,6 @@ from carousel.core.tasks.runtimes import OVERDUE_FACTOR
 from carousel.core.views.libraries import part_outage
 from carousel.core.views.observed import Observed
 from carousel.core.views.rivals import in_its_pools
-from carousel.core.views.stalls import committed
 from carousel.protocol.tape import is_tranche
 from carousel.units import duration
 

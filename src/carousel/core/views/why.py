@@ -5,6 +5,7 @@ from itertools import chain, islice
 
 from msgspec.structs import replace
 
+from carousel.core.blocks.stalls import MAX_RUNS_EXAMINED, committed, has_work, only_waits_to_store
 from carousel.core.catalog.account import is_final
 from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskState
@@ -31,7 +32,6 @@ from carousel.core.views.libraries import (
 from carousel.core.views.observed import Observed
 from carousel.core.views.peers import absence
 from carousel.core.views.rivals import MAX_RIVALS
-from carousel.core.views.stalls import MAX_RUNS_EXAMINED, committed, has_work, only_waits_to_store
 from carousel.protocol import excuses
 from carousel.protocol.status import Why
 from carousel.protocol.tape import count_places

@@ -6,6 +6,7 @@ Nothing here affects a decision.
 """
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import islice
 
@@ -66,6 +67,7 @@ class Stalls:
         self._passed_over: dict[int, float] = {}
         self._cramped_at = -math.inf  # when a drive was last left idle for lack of room
         self._pools_at_work: set[str] | None = None  # since `observe`
+        self.on_look: Callable[[], None] = lambda: None
 
     def note(self, record: r.Record) -> None:
         """Begin a campaign's time anew if a decision gives it something new to wait for. Further
@@ -109,6 +111,7 @@ class Stalls:
         if len(self._commits) > 2 * len(of.queues.all) + CAMPAIGNS_PER_LOOK_S:
             self._commits = {n: it for n, it in self._commits.items() if n in of.queues.all}
         self._note_idle_drives()
+        self.on_look()
         if not of.visits.reading and any(
             q.runs and q.campaign.reads_tape and self.working(q) for q in of.queues.running.values()
         ):
@@ -129,7 +132,7 @@ class Stalls:
     def is_passed_over(self, queue: TaskQueue) -> bool:
         """Whether nothing has been read for it for long, though a drive had the time."""
         now = self._context.now
-        is_long = now - self._passed_over.get(queue.id, now) > self._tape_patience_s()
+        is_long = now - self._passed_over.get(queue.id, now) > self.tape_patience_s()
         return is_long and not queue.at_work and self.has_waited_long(queue)
 
     def is_crowded_out(self, queue: TaskQueue) -> bool:
@@ -137,7 +140,7 @@ class Stalls:
         if not self.is_passed_over(queue):
             return False
         runs_s = (self.run_patience_s(it) for it in self._of.queues.swept.values() if it.at_work)
-        return self.still_s(queue) > PATIENCE * (self._tape_patience_s() + max(runs_s, default=0))
+        return self.still_s(queue) > PATIENCE * (self.tape_patience_s() + max(runs_s, default=0))
 
     def lacked_room_for(self, queue: TaskQueue) -> bool:
         """Whether a drive has been idle for lack of room since it was first passed over."""
@@ -156,7 +159,7 @@ class Stalls:
 
     def has_waited_long(self, queue: TaskQueue) -> bool:
         """Whether it has stood still for longer than mounts and reads explain."""
-        return self.still_s(queue) > self._tape_patience_s()
+        return self.still_s(queue) > self.tape_patience_s()
 
     def stalled(self, queue: TaskQueue, why: Why) -> bool:
         """For one that waits for no other campaign. An owner's pause or suspension is no stall."""
@@ -182,7 +185,7 @@ class Stalls:
     def tape_silent_s(self) -> float | None:
         """How long no file has arrived, if that is longer than mounts and reads explain."""
         silent_s = self._context.now - self._reads.at
-        return silent_s if silent_s > self._tape_patience_s() else None
+        return silent_s if silent_s > self.tape_patience_s() else None
 
     def hung(self, queue: TaskQueue) -> list[Run]:
         """The first attempts of tasks whose every attempt has run far too long, oldest first.
@@ -225,7 +228,7 @@ class Stalls:
             queue.tries.get(task, 0) < PATIENCE and task not in hung for task in queue.runs
         )
 
-    def _tape_patience_s(self) -> float:
+    def tape_patience_s(self) -> float:
         return max(map(self._patience_with_s, self._of.libraries))
 
     def _patience_with_s(self, library: Library) -> float:

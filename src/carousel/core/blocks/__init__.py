@@ -1,0 +1,1 @@
+"""What keeps each campaign from going on, and whom it waits for."""
