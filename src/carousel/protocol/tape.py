@@ -77,6 +77,8 @@ class Timing(Row):
     serpentine: Serpentine | None = None  # then the two above are not used
     mount_rule: MountRule | None = None
     time_scale: float = 1  # how many times faster than life it runs
+    file_s: float = 0  # for each file, beside its bytes
+    reorders: bool = False  # the site chooses the order of the reads that a visit has queued
 
 
 class Read(Row):
