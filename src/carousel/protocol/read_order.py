@@ -69,7 +69,8 @@ def _by_runs(
         head = run_ends[tours[-1][-1]]
     runs = np.concatenate(tours)
     firsts, counts = firsts[runs], counts[runs]
-    return np.arange(len(starts)) + np.repeat(firsts + counts - np.cumsum(counts), counts)
+    shifts: Ints = np.repeat(firsts + counts - np.cumsum(counts), counts)
+    return np.arange(len(starts)) + shifts
 
 
 def _tour(cost: Floats, laps: Floats) -> Ints:
