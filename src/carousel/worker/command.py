@@ -105,6 +105,7 @@ class CommandRunner:
         folder = secrets.resolve()
         found = (path.resolve() for kind in PRIVATE_FILES for path in folder.glob(kind))
         await self._processes.hide([folder, *(x for x in found if not x.is_relative_to(folder))])
+        self._staging.makes_mounts = not self._processes.setup.landlock
 
     def has_cached(self, wanted: Input) -> bool:
         return self._staging.cache.has(wanted)
@@ -152,6 +153,7 @@ class CommandRunner:
 
     async def close(self) -> None:
         self._spares.close()
+        self._staging.copies.close()
         self._processes.on_gone = lambda _: None
         if self._sweep:
             self._sweep.cancel()
@@ -183,6 +185,7 @@ class CommandRunner:
                 break
             await shepherd.stop()
             begin = orders.Begin(job.attempt, folder, token=self._token())
+        await holds.aclose()
         job.fetched, shepherd.resident_bytes = True, message.resident_bytes
         if shepherd.function:
             light = 0 < message.resident_bytes < LIGHT_BYTES
@@ -222,13 +225,14 @@ class CommandRunner:
             begin.sources = [self._staging.source(inputs[0], storage, payload.in_place)]
             self._send(job, shepherd, begin, storage)
             return shepherd
+        lent = []
         if is_first:
-            await self._staging.stage(inputs, storage, ask, payload.in_place, holds)
+            lent = await self._staging.stage(job, begin.folder, storage, ask, holds)
         else:
             await ask(None)
         if sent and self._sent and not (target := Path(begin.folder, "sent")).exists():
             await self._sent.lay_out(sent, target)
-        shepherd.send(orders.Supplied())
+        shepherd.send(orders.Supplied(lent))
         job.fetched = True
         return shepherd
 

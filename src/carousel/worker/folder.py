@@ -90,9 +90,11 @@ class Expected(msgspec.Struct):
 
 
 def take_output(
-    folder: str, values: Values, expected: Expected, log_tail: str
+    folder: str, values: Values, expected: Expected, log_tail: str, lent: Sequence[int]
 ) -> tuple[Survey, Tree]:
-    """Check the output, and perhaps put a spare in `spare_of(folder)`. Raises NoResult."""
+    """Check the output, hand back the inputs at the places `lent`, and perhaps put a spare in
+    `spare_of(folder)`. Raises NoResult.
+    """
     spent_bytes, *_ = map(writeback.check, values.inputs)
     if os.access(values.sent, os.F_OK):
         for path in files_under(Path(values.sent)):
@@ -109,6 +111,10 @@ def take_output(
         ours = (*values.inputs, values.inputs_file, f"{folder}/{SCRIPT_FILE}", *logs)
         raise empty_output(Path(folder), set(map(Path, ours)), log_tail)
     output = survey(values.output, expected.logs + sorted(sizes))
+    for place in lent:
+        if os.path.realpath(spent := values.inputs[place]) == spent:  # and no file elsewhere
+            with contextlib.suppress(OSError):
+                os.rename(spent, handed_back(folder, place))
     if spent_bytes >= spares.LEAST_BYTES:
         spare = Path(spare_of(folder), spares.NAME)
         spares.set_aside(Path(values.inputs[0]), Path(values.inputs_file), spare)
@@ -141,6 +147,10 @@ def remove_all(scratch: str, folders: list[str]) -> list[str]:
     for folder in folders:
         remove_tree(folder)
     return [folder for folder in folders if os.path.lexists(folder)]
+
+
+def handed_back(folder: str, place: int) -> str:
+    return f"{folder}/lent-{place}"
 
 
 def spare_of(folder: str) -> str:

@@ -104,7 +104,7 @@ class Begin(_Message):
 
 
 class Supplied(_Message):
-    pass
+    lent: list[int] = []  # the places of the inputs that the worker wants back after the task
 
 
 class Room(_Message):

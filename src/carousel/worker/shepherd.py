@@ -66,6 +66,7 @@ class Shepherd:
         self._resident: Resident | None = None
         self._wrap: Callable[[Order], Order] | None = None  # puts a command in its container
         self._binding: Binding | None = None
+        self._lent: list[int] = []  # the present attempt's, as in `Supplied`
         self._transfers: Transfers | None = None
         if setup.access:  # while the authority's file can still be read
             from carousel.worker import transfers
@@ -158,6 +159,7 @@ class Shepherd:
     def _prepare(self, begin: Begin, values: Values) -> orders.Go:
         """Return once the attempt has all its inputs, and a slot."""
         came: list[int | None] = []
+        self._lent = []
         if begin.sources:
             folder.lay_out(begin.folder, begin.attempt.inputs, values, begin.spare)
             work = begin.attempt.inputs, begin.sources, values.inputs
@@ -173,7 +175,8 @@ class Shepherd:
         while waits or not go:
             if isinstance(message := self._tether.next(), orders.Go):
                 go = message
-            waits &= not isinstance(message, orders.Supplied)
+            elif isinstance(message, orders.Supplied):
+                waits, self._lent = False, message.lent
         return go
 
     def _get(self, wanted: Input, source: Source | None, path: str) -> int | None:
@@ -221,7 +224,7 @@ class Shepherd:
                 self._tether.send(orders.Freed())
             had_files = work_was_used()
             counters = folder.read_counters(begin.folder, answer.tail)
-            output, tree = folder.take_output(begin.folder, values, expected, answer.tail)
+            output, tree = folder.take_output(begin.folder, values, expected, answer.tail, self._lent)
             sizes = [file.size for file in output.files if file.name not in kept]
             had_files |= writeback.wrote_more(answer.written_bytes, sizes)
             # A short task leaves this until its slot is free, unless the check would flush it all.

@@ -1,5 +1,6 @@
 """Gets an attempt its inputs: it tells the shepherd where each is, and fetches what that lacks."""
 
+import asyncio
 import itertools
 import logging
 import time
@@ -15,13 +16,15 @@ from carousel.storage.client import SMALL_BYTES, StorageClient
 from carousel.waits import in_thread
 from carousel.worker import fullness, writeback
 from carousel.worker.cache import Cache
+from carousel.worker.folder import handed_back
 from carousel.worker.inputs import for_each
-from carousel.worker.job import INPUT_PATIENCE_S
+from carousel.worker.job import INPUT_PATIENCE_S, Job
 from carousel.worker.orders import Fetched, Source
+from carousel.worker.private_copies import PrivateCopies
 from carousel.worker.sharing import WORTH_SHARING_BYTES, SharedFetches
 
 OUT_OF_SIGHT_S = 60.0  # for which a node's copies are fetched, once one could not be read in place
-COPIED_BYTES = 1 << 20  # a cached file up to this size costs less to copy than to mount
+COPIED_BYTES = 1 << 20  # a cached file up to this size costs less to copy than to mount or pass on
 
 log = logging.getLogger(__name__)
 
@@ -31,6 +34,8 @@ Ask = Callable[[list[Source | None]], Awaitable[Fetched]]
 class Staging:
     def __init__(self, scratch: Path, cache_bytes: int) -> None:
         self.cache = Cache[Source](cache_bytes, lambda old: Path(old.path).unlink(missing_ok=True))
+        self.copies = PrivateCopies(scratch, lambda: cache_bytes - self.cache.size_bytes)
+        self.makes_mounts = False  # whether this worker's shepherds can
         self._names = (scratch / f"cached-{n}" for n in itertools.count())
         self._fetches = SharedFetches()
         self._out_of_sight_until: dict[str, float] = {}  # by storage node
@@ -46,9 +51,7 @@ class Staging:
     ) -> None:
         for place in fetched.lacking:
             if (source := sources[place]) and source.path:
-                # It may have rotted, or a site's cleaner may have removed it.
-                log.warning("the cache has lost %r, which is fetched again", inputs[place].path)
-                self.cache.reject(inputs[place], replace(source, in_place=False))
+                self._reject(inputs[place], replace(source, in_place=False))
             elif source and source.in_place:
                 if (node := inputs[place].node) not in self._out_of_sight_until:
                     log.info("an input on %s cannot be read in place, and is fetched", node)
@@ -61,44 +64,67 @@ class Staging:
         return plain and wanted.size < WORTH_SHARING_BYTES and not self.cache.has(wanted)
 
     async def stage(
-        self,
-        inputs: list[Input],
-        storage: StorageClient,
-        ask: Ask,
-        in_place: bool,
-        attempt_holds: AsyncExitStack,
-    ) -> None:
+        self, job: Job, folder: str, storage: StorageClient, ask: Ask, attempt_holds: AsyncExitStack
+    ) -> list[int]:
         """Return once the inputs are in the attempt's folder, and no other attempt copies them.
 
-        A cached file that is read in place stays in the cache until `attempt_holds` is closed.
+        Return the places of the private copies that the shepherd is to hand back. Close
+        `attempt_holds` once it has done so. Large cached files stay in the cache until then.
         """
+        inputs, in_place = job.attempt.inputs, job.payload.in_place
         # Small ones travel in the client's batches, which need no connection of their own.
         sources = [
             self.source(x, storage, in_place) if x.size > SMALL_BYTES and not x.part else None
             for x in inputs
         ]
+        lent: dict[int, Source] = {}  # by place: the cached files of which it gets private copies
+        paths: list[str] = []
 
         async def hold(place: int) -> None:
             held = self.cache.hold(inputs[place], partial(self._load, inputs[place], storage))
-            is_mounted = in_place and inputs[place].size > COPIED_BYTES
-            if cached := await (attempt_holds if is_mounted else holds).enter_async_context(held):
-                sources[place] = replace(cached, in_place=is_mounted)
+            is_large = inputs[place].size > COPIED_BYTES
+            if cached := await (attempt_holds if is_large else holds).enter_async_context(held):
+                if is_large and not (in_place and self.makes_mounts):
+                    sources[place], lent[place] = None, cached
+                else:
+                    sources[place] = replace(cached, in_place=is_large)
 
         async def fetch(neighbours: Source | None) -> Source:
             fetched = await ask([neighbours, *sources[1:]] if neighbours else sources)
+            paths[:] = fetched.paths
+            for place, cached in lent.items():
+                fetched.adler32s[place] = cached.adler32
             self.note_lacking(inputs, sources, fetched)
             await supply(inputs, storage, fetched)
             return Source("", fetched.paths[0], fetched.adler32s[0])
+
+        async def lend(place: int) -> None:
+            wanted, path = inputs[place], paths[place]
+            if copy := await self.copies.place(lent[place], wanted.size, path):
+                attempt_holds.callback(self.copies.take_back, copy, handed_back(folder, place))
+            else:
+                self._reject(wanted, lent[place])
+                await storage.fetch_to(wanted, Path(path), INPUT_PATIENCE_S)
 
         async with AsyncExitStack() as holds:
             linked = {n for n, source in enumerate(sources) if source and source.in_place}
             cached = {n for n, x in enumerate(inputs) if self.cache.has(x)}
             shared = {n for n, x in enumerate(inputs) if x.shared}
             await for_each(sorted(cached | (shared - linked)), hold)
-            if inputs[0].part or 0 in linked or (sources[0] and sources[0].path):
+            if inputs[0].part or 0 in linked or 0 in lent or (sources[0] and sources[0].path):
                 await fetch(None)
             else:
                 await self._fetches.get(inputs[0], fetch)
+        if lent:
+            job.fetched = True
+            await _slot(job)  # or else each attempt that fetches ahead would need copies too
+            await for_each(list(lent), lend)
+        return list(lent)
+
+    def _reject(self, wanted: Input, cached: Source) -> None:
+        # It may have rotted, or a site's cleaner may have removed it.
+        log.warning("the cache has lost %r, which is fetched again", wanted.path)
+        self.cache.reject(wanted, cached)
 
     async def _load(self, wanted: Input, storage: StorageClient) -> Source:
         # A site's cleaner may have removed an idle worker's empty folder, and those above it.
@@ -112,6 +138,19 @@ class Staging:
             fullness.look(str(path.parent))
             path.unlink(missing_ok=True)
             raise
+
+
+async def _slot(job: Job) -> None:
+    """Return once the attempt has a slot."""
+    if job.is_ahead and (tell_shepherd := job.on_slot):
+        has_slot = asyncio.Event()
+
+        def on_slot() -> None:
+            tell_shepherd()
+            has_slot.set()
+
+        job.on_slot = on_slot
+        await has_slot.wait()
 
 
 async def supply(inputs: list[Input], storage: StorageClient, fetched: Fetched) -> None:
