@@ -230,3 +230,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [one-scheduler-drives](one-scheduler-drives.md) | One scheduler: the rules for drives |
 | [trials-of-blame](trials-of-blame.md) | Trials that judge blame |
 | [serpentine-order](serpentine-order.md) | The order of reads on serpentine tape |
+| [shared-inputs](shared-inputs.md) | Shared inputs with default settings |

@@ -224,7 +224,9 @@ class Shepherd:
                 self._tether.send(orders.Freed())
             had_files = work_was_used()
             counters = folder.read_counters(begin.folder, answer.tail)
-            output, tree = folder.take_output(begin.folder, values, expected, answer.tail, self._lent)
+            output, tree = folder.take_output(
+                begin.folder, values, expected, answer.tail, self._lent
+            )
             sizes = [file.size for file in output.files if file.name not in kept]
             had_files |= writeback.wrote_more(answer.written_bytes, sizes)
             # A short task leaves this until its slot is free, unless the check would flush it all.
