@@ -25,10 +25,21 @@ state_of() {
 # Lustre refuses a request of over 52 files.
 in_parts() { printf '%s\0' "${@:2}" | xargs -0 -n 50 lfs "$1"; }
 
+# Lustre refuses to release a file that has no sound copy on tape, or that is to stay on disk.
+release() {
+    local path flags sound=()
+    for path; do
+        flags=$(lfs hsm_state "$path")
+        [[ ${flags#"$path"} != *archived* || ${flags#"$path"} =~ dirty|lost|never_release ]] ||
+            sound+=("$path")
+    done
+    ((${#sound[@]} == 0)) || in_parts hsm_release "${sound[@]}"
+}
+
 case $verb in
 stage) in_parts hsm_restore "$@" ;;
 cancel) in_parts hsm_cancel "$@" ;;
-release) in_parts hsm_release "$@" ;;
+release) release "$@" ;;
 poll)
     lfs getname "$CAROUSEL_ROOT" >/dev/null # fails while Lustre is not mounted
     for path; do state_of "$path"; done

@@ -7,7 +7,7 @@ import pytest
 
 from carousel.config import S3Config, TapeConfig
 from carousel.coordinator.preparation import compare_inventory
-from carousel.errors import Conflict
+from carousel.errors import BadInput, Conflict
 from carousel.inputs import comparison, inventory
 from carousel.inputs.archive import Archive
 from carousel.inputs.unplaced import Shape
@@ -52,6 +52,13 @@ def test_a_file_is_retired_under_either_spelling(tmp_path, known, offered):
 def test_two_spellings_in_one_listing_are_refused(tmp_path, known):
     with pytest.raises(Conflict, match="'a' and '/a' are one file"):
         outcome(tmp_path, [known], "add", ["/a", "a"])
+
+
+def test_a_url_is_no_name_for_a_real_site_but_one_that_is_known_can_be_retired(tmp_path):
+    url = "davs://tape.invalid/raw/a"
+    with pytest.raises(BadInput, match="is a URL"):
+        outcome(tmp_path, ["/a"], "add", ["/b", url])
+    assert outcome(tmp_path, [url], "retire", [url]).changed
 
 
 @pytest.mark.parametrize("offered", ["/d//f", "./d/f", "/./d/.//./f"])

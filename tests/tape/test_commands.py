@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import subprocess
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -97,7 +98,8 @@ async def test_the_hpss_script_removes_nothing_from_an_unmarked_folder(tmp_path,
         await site.release("", [str(kept)])
     assert kept.exists()
     (tmp_path / "root/.carousel-scratch").mkdir()
-    assert "misread" in (await site.locality(site.path_of("/raw/a; ls")))[1]
+    (location,) = (await site.locate([site.path_of("/raw/a; ls")])).values()
+    assert "misread" in location.error
 
 
 POLL = 'for path; do [ -e "$path" ] && echo online || echo offline; done'
@@ -126,6 +128,25 @@ async def test_one_file_that_stops_the_stage_command_fails_alone(tmp_path):
         news = await settled(site, await site.stage(paths), paths)
     assert [it.state for it in news] == ["on_disk"] * 2 + ["failed"] + ["on_disk"] * 4
     assert news[2].error == "[tape] stage_command ended with status 1: bad tape"
+
+
+async def test_a_file_that_was_online_before_its_stage_is_not_ours_to_release(tmp_path):
+    (tmp_path / "there").touch()
+    async with scripted(tmp_path, 'touch "$@"') as site:
+        paths = [site.path_of("there"), site.path_of("recalled")]
+        news = await settled(site, await site.stage(paths), paths)
+    assert [(it.state, it.pinned) for it in news] == [("on_disk", False), ("on_disk", True)]
+
+
+def test_the_lustre_script_releases_only_what_lustre_may(tmp_path, monkeypatch):
+    lfs = '#!/bin/sh\n[ $1 = hsm_state ] && echo "$2: (0x9) $(cat "$2")" || echo "$@"'
+    install(tmp_path, monkeypatch, "lfs", lfs)
+    flags = {"archived": "", "a": "archived dirty", "b": "archived never_release"}
+    for name, text in (flags | {"dirty": "exists archived, archive_id:1"}).items():
+        (tmp_path / name).write_text(text)
+    release = partial(subprocess.check_output, cwd=tmp_path, text=True)
+    assert release([EXAMPLES / "lustre.sh", "release", *flags]) == ""
+    assert release([EXAMPLES / "lustre.sh", "release", *flags, "dirty"]) == "hsm_release dirty\n"
 
 
 async def test_a_cancel_stops_only_its_own_files(tmp_path):

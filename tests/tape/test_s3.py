@@ -151,12 +151,12 @@ async def test_bad_settings_are_explained(tmp_path, keys, cause):
 
 
 @contextlib.asynccontextmanager
-async def stand_in(folder, error_for):
+async def stand_in(folder, error_for, restore='ongoing-request="false"'):
     """Give an adapter for a store in eu-west-1, whose objects are restored but for their errors."""
 
     async def answer(request):
         key = request.path.rpartition("/")[2]
-        headers = {"x-amz-bucket-region": "eu-west-1", "x-amz-restore": 'ongoing-request="false"'}
+        headers = {"x-amz-bucket-region": "eu-west-1", "x-amz-restore": restore}
         status, code = (404, "NoSuchKey") if len(key) > 30 else error_for(key) or (200, "")
         text = code and f"<Error><Code>{code}</Code></Error>"
         return web.Response(status=status, text=text, headers=headers)
@@ -174,6 +174,21 @@ async def test_a_broken_object_fails_alone(tmp_path):
             await site.stage(["a", "bad"])
         news = await site.poll("", ["a", "bad"])
     assert [it.state for it in news.values()] == ["on_disk", "failed"]
+
+
+@pytest.mark.parametrize(
+    ("header", "state"),
+    [
+        ("true", "waiting"),
+        ('ongoing-request="true"', "waiting"),
+        ('ongoing-request="false"', "dropped"),
+        ('ongoing-request="false", expiry-date="Sun, 1 Jan 2040 00:00:00 GMT"', "on_disk"),
+    ],
+)
+async def test_only_a_restore_with_an_end_is_believed_without_a_read(tmp_path, header, state):
+    answers = iter([None, (403, "InvalidObjectState")])  # to the HEAD, and to the read
+    async with stand_in(tmp_path, lambda _: next(answers), header) as site:
+        assert (await site.poll("", ["a"]))["a"].state == state
 
 
 async def test_a_stage_that_is_slowed_down_goes_on_where_it_was(tmp_path):

@@ -411,6 +411,18 @@ async def test_a_file_that_the_server_has_yet_to_begin_on_is_not_dropped(tmp_pat
             assert (await it.poll(request, ["/a"]))["/a"].state == state
 
 
+@pytest.mark.parametrize("on_tape", [False, True])
+async def test_a_file_with_no_tape_copy_is_not_evicted(tmp_path, monkeypatch, on_tape):
+    async def call(*_):
+        file = {"path": "/a", "path_exists": True, "online": True, "on_tape": on_tape}
+        return json.dumps({"responses": [file]}).encode()
+
+    monkeypatch.setattr(XrootdAdapter, "_call", call)
+    async with contextlib.aclosing(XrootdAdapter(config_for(1), tmp_path)) as it:
+        news = (await it.poll("1", ["/a"]))["/a"]
+    assert (news.state, news.pinned) == ("on_disk", on_tape)
+
+
 async def test_a_name_of_four_numbers_garbles_nothing(site, port):
     names = ["1", "2024 01 15 1705312345", "2024 01 15 1705312345 a.dat", "z"]
     assert await scanned(site, port, names) == (names, [], 0)

@@ -48,6 +48,8 @@ def compare_inventory(
         changes = comparison.retire(archive, offered)
     else:
         changes = comparison.compare(archive, offered, request.verb == "correct", request.unchanged)
+    if any(sites) and len(changes.added):
+        comparison.refuse_urls(changes.added)
     for table, path in zip(changes, paths, strict=True):
         if len(table):
             tables.write(comparison.placed(table, shape, archive), path, "zstd")

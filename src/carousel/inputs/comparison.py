@@ -9,7 +9,7 @@ import polars as pl
 import pyarrow as pa
 
 from carousel.core.plan.demand import distinct
-from carousel.errors import Conflict, TooLarge
+from carousel.errors import BadInput, Conflict, TooLarge
 from carousel.inputs import inventory
 from carousel.inputs.archive import Archive, Ids
 from carousel.inputs.inventory import Changes
@@ -66,6 +66,16 @@ def _refuse_twins(names: pl.DataFrame) -> None:
     twins = twins.select("name", first=pl.col("name").first().over("bare"))
     for name, first in twins.filter(pl.col("name") != pl.col("first")).head(1).rows():
         raise Conflict(f"{shown(name)} and {shown(first)} are one file: spell it in one way")
+
+
+def refuse_urls(added: pa.Table) -> None:
+    """Refuse new names that a real site cannot have, since its own address goes before each."""
+    names = pl.Series(added["file"])
+    for name in names.filter(names.str.contains("^[A-Za-z][A-Za-z0-9+.-]*://")).head(1):
+        raise BadInput(
+            f"{shown(name)} is a URL, and the library would be asked for it as a path. "
+            "Give each file's path under the library's `url` or `root` instead"
+        )
 
 
 class Sifted(NamedTuple):

@@ -2,7 +2,8 @@
 
 `stage_command` runs in the background, so it may return at once or when its files have come. A
 request exists only in this process. After a restart its files show as dropped and are staged again,
-unless the site says that they are on their way.
+unless the site says that they are on their way. A file that was online before its stage is not
+ours to release.
 
 With no commands, the root is a plain folder, whose files are always online.
 """
@@ -21,7 +22,7 @@ from carousel.storage import mounted, wire
 from carousel.storage.access import programs
 from carousel.storage.client import Source, SourceBroke
 from carousel.tape import folders
-from carousel.tape.gateway.adapter import Download, News, NotDone, Page, Refused
+from carousel.tape.gateway.adapter import Download, Location, News, NotDone, Page, Refused
 
 CALL_TIMEOUT_S = 300  # for every command but `stage_command`
 _OFFLINE = News("dropped", named=True)
@@ -36,6 +37,7 @@ _STATES = {
 class _Request:
     name: str
     paths: list[str]  # that were offline, and have been neither cancelled nor released
+    online: set[str] = field(default_factory=set)  # before the stage
     errors: dict[str, str] = field(default_factory=dict)  # of `stage_command`, by path
     staging: asyncio.Task[None] | None = None
 
@@ -77,7 +79,10 @@ class CommandsAdapter:
 
     async def stage(self, paths: Sequence[str]) -> str:
         name = str(uuid.uuid4())
-        request = self._requests[name] = _Request(name, await self._offline(name, paths))
+        news = await self._look(name, paths)
+        offline = [path for path in paths if news[path] == _OFFLINE]
+        online = {path for path in paths if news[path].state == "on_disk"}
+        request = self._requests[name] = _Request(name, offline, online)
         request.staging = asyncio.create_task(self._recall(request, request.paths))
         return name
 
@@ -90,6 +95,8 @@ class CommandsAdapter:
                 news[path] = News("failed", ours.errors[path])
             elif path in under_way:
                 news[path] = _STATES["waiting"]
+        for path in ours.online.intersection(paths):
+            news[path] = news[path]._replace(pinned=False)
         return news
 
     async def cancel(self, request: str, paths: Sequence[str]) -> None:
@@ -112,8 +119,8 @@ class CommandsAdapter:
         if ours := self._requests.pop(request, None):
             await _interrupt(ours)
 
-    async def locality(self, path: str) -> tuple[str | None, str | None]:
-        return (await self._look("", [path]))[path].locality
+    async def locate(self, paths: Sequence[str]) -> dict[str, Location]:
+        return {path: news.location for path, news in (await self._look("", paths)).items()}
 
     async def size(self, path: str) -> int | None:
         return None
@@ -149,12 +156,9 @@ class CommandsAdapter:
 
     async def _recall_the_rest(self, request: _Request, paths: list[str]) -> None:
         with contextlib.suppress(NotDone, Refused):  # they will show as dropped
-            offline = set(await self._offline(request.name, paths))
+            news = await self._look(request.name, paths)
+            offline = {path for path in paths if news[path] == _OFFLINE}
             await self._recall(request, [path for path in request.paths if path in offline])
-
-    async def _offline(self, request: str, paths: Sequence[str]) -> list[str]:
-        news = await self._look(request, paths)
-        return [path for path in paths if news[path] == _OFFLINE]
 
     async def _look(self, request: str, paths: Sequence[str]) -> dict[str, News]:
         """Ask `poll_command`. No command is ever given a path that climbs out of the root."""

@@ -30,7 +30,7 @@ from carousel import waits
 from carousel.config import DoorConfig, S3Config
 from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
 from carousel.storage.client import SourceBroke
-from carousel.tape.gateway.adapter import Entry, News, NotDone, Page, Refused
+from carousel.tape.gateway.adapter import Entry, Location, News, NotDone, Page, Refused
 from carousel.tape.gateway.door import Door, checked_url
 
 T = TypeVar("T")
@@ -40,6 +40,7 @@ SIGNED_FOR_S = 6 * 3_600  # a download may wait its turn at a storage node
 DAY_S = 86_400
 _ARCHIVED = "InvalidObjectState"  # to a read; to a restore it means the opposite
 _NEEDS_NO_RESTORE = (_ARCHIVED, "ObjectAlreadyInActiveTierError", "RestoreAlreadyInProgress")
+_RESTORING, _NOT_RESTORING = 'ongoing-request="true"', 'ongoing-request="false"'
 _OF_THE_OBJECT = (*_NEEDS_NO_RESTORE, "NoSuchKey", "InvalidRange")
 _BAD_KEYS = (
     "InvalidAccessKeyId",
@@ -156,8 +157,8 @@ class S3Adapter(Door):
     async def forget(self, request: str) -> None:
         """The store never knew of it."""
 
-    async def locality(self, path: str) -> tuple[str | None, str | None]:
-        return (await self.poll("", [path]))[path].locality
+    async def locate(self, paths: Sequence[str]) -> dict[str, Location]:
+        return {path: news.location for path, news in (await self.poll("", paths)).items()}
 
     async def size(self, path: str) -> int | None:
         return None
@@ -224,17 +225,21 @@ class S3Adapter(Door):
                 raise
 
     def _news(self, path: str) -> News:
-        """Stores name their archive classes as they like, so without a restore only a read shows
-        whether one is needed. Its refusal also has a cause, which that of a HEAD lacks.
+        """Stores name their archive classes as they like, and some spell a restore their own way.
+        So without AWS's words only a read tells. Its refusal also has a cause, unlike a HEAD's.
         """
+        restore = ""
         with contextlib.suppress(_Answered):
-            if restore := self._call("head_object", path).get("Restore"):
-                return News("waiting" if 'ongoing-request="true"' in restore else "on_disk")
+            restore = self._call("head_object", path).get("Restore", "")
+        if _RESTORING in restore:
+            return News("waiting")
+        if _NOT_RESTORING in restore and "expiry-date" in restore:
+            return News("on_disk")
         try:
             self._read_a_byte(path)
         except _Answered as refusal:
             if refusal.code == _ARCHIVED:
-                return News("dropped")
+                return News("waiting" if restore and _NOT_RESTORING not in restore else "dropped")
             if refusal.code != "InvalidRange":  # it is empty
                 return News("failed", str(refusal))
         return News("on_disk")

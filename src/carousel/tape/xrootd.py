@@ -23,7 +23,7 @@ from carousel.storage.pull import may_see_token
 from carousel.storage.xrootd import agents, calls
 from carousel.storage.xrootd.client import Client, address_of
 from carousel.tape.gateway import propfind
-from carousel.tape.gateway.adapter import News, NotDone, Page, Refused, ReplyLost
+from carousel.tape.gateway.adapter import Location, News, NotDone, Page, Refused, ReplyLost
 from carousel.tape.gateway.door import Door, ListedElsewhere, canonical
 from carousel.threads import Threads
 
@@ -41,6 +41,7 @@ class _File(msgspec.Struct):
     path: str
     path_exists: bool = False
     online: bool = False
+    on_tape: bool = True  # a file with no tape copy cannot be evicted
     requested: bool = False
     has_reqid: bool = False
     error_text: str = ""
@@ -122,8 +123,9 @@ class XrootdAdapter(Door):
         self._made_s.pop(request, None)
         self._unseen.pop(request, None)
 
-    async def locality(self, path: str) -> tuple[str | None, str | None]:
-        return (await self.poll(str(uuid.uuid4()), [path]))[path].locality
+    async def locate(self, paths: Sequence[str]) -> dict[str, Location]:
+        news = await self.poll(str(uuid.uuid4()), paths)
+        return {path: its.location for path, its in news.items()}
 
     async def listing(self, path: str, rest: str) -> AsyncIterator[Page]:
         """The server follows links, so one to a folder above it would be listed without end."""
@@ -252,7 +254,7 @@ def _inode(stat: calls.Stat) -> Inode:
 def _news(file: _File, fresh: bool) -> News:
     """An error may be left over from an earlier recall, so being on disk wins."""
     if file.online:
-        return News("on_disk", pinned=True)
+        return News("on_disk", pinned=file.on_tape)
     if file.error_text or not file.path_exists:
         return News("failed", file.error_text or "the site has no such file")
     return News("waiting" if fresh or (file.requested and file.has_reqid) else "dropped")

@@ -172,12 +172,13 @@ async def test_a_file_that_has_grown_is_not_given_the_size_of_what_was_fetched(t
     assert_clean(rig)
 
 
-async def test_a_lost_file_does_not_condemn_its_cartridge(tmp_path):
-    async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
+@pytest.mark.parametrize(("dialect", "word"), [("dcache", "LOST"), ("storm", "UNAVAILABLE")])
+async def test_a_lost_file_does_not_condemn_its_cartridge(tmp_path, dialect, word):
+    async with connected(tmp_path, dialect, [SMALL]) as rig, rig.tape():
         inject(rig, conditions.Unreadable("T0", time.time() + 3_600))
-        rig.remote.locate = lambda path: schema.ArchiveInfo(path, "LOST")
+        rig.remote.locate = lambda path: schema.ArchiveInfo(path, word)
         assert await rig.outcomes(rig.recall(1, "T0")) == ["media"]
-        assert "LOST" in rig.failed()[1].detail
+        assert word in rig.failed()[1].detail
 
 
 @pytest.mark.parametrize(
@@ -262,7 +263,7 @@ async def test_reads_taken_back_are_cancelled_at_the_site(tmp_path, dialect):
         rig.send(TakeBack([read.copy for read in reads]))
         assert set(await rig.outcomes(reads)) == {"taken_back"}
         await until(lambda: sorted(rig.ended()) == [1, 2, 3])
-        assert bool(rig.remote.drives.visits()) == (dialect == "storm")
+        assert not rig.remote.drives.visits()
     assert_clean(rig)
 
 
@@ -300,7 +301,7 @@ async def test_a_request_that_the_site_does_not_list_is_waited_for_and_then_repo
 async def test_failures_are_told_apart(tmp_path, dialect):
     async with connected(tmp_path, dialect, [SMALL, 0], staged_bytes=10**5) as rig, rig.tape():
         inject(rig, conditions.Unreadable("T0", time.time() + 3_600))
-        assert await rig.outcomes(rig.recall(1, "T0")) == ["cartridge", "staged"]
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["media", "staged"]
         strangers = [Read(100, 0, 5, -1, "s1", "/nowhere"), Read(101, 0, 10**6, -1, "s1", "/big")]
         assert await rig.outcomes(rig.recall(2, "T1", strangers)) == ["media", "missing"]
         assert "No such file" in rig.failed()[100].detail

@@ -76,7 +76,9 @@ async def test_dialects(tmp_path, dialect, good, bad, too_many, odd_key, odd_rel
         for method in ("PUT", "DELETE", "MOVE"):
             assert (await http.request(method, root + "/raw/0/x")).status == 405
         assert (await http.delete(f"{base}/stage/{name}")).status == 200
-        assert (await (await http.get(f"{base}/stage/{name}")).json())["status"] == 404
+        assert (await (await http.get(f"{base}/stage/{name}")).json())["status"] == (
+            "404" if dialect == "dcache" else 404
+        )
 
 
 @pytest.mark.parametrize("dialect", DIALECTS)

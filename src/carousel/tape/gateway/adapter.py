@@ -31,23 +31,36 @@ class Refused(Exception):
     """The site did not carry the call out, and would not if it were asked again."""
 
 
+class Location(NamedTuple):
+    """Where a file is, in the words of WLCG, or else the site's error."""
+
+    locality: str | None = None
+    error: str | None = None
+
+    @property
+    def on_disk(self) -> bool:
+        return self.locality in ("DISK", "DISK_AND_TAPE")
+
+
 class News(NamedTuple):
-    """Where one file of a request stands. `dropped`: it was cancelled, or evicted since."""
+    """Where one file of a request stands. `dropped`: it was cancelled, or evicted since.
+
+    A file that can be downloaded is `on_disk`, whatever became of its stage. A failure concerns
+    that file alone, since no site's interface knows cartridges.
+    """
 
     state: Literal["waiting", "on_disk", "dropped", "failed", "unlisted"]
     error: str = ""
-    pinned: bool = False  # a release may be needed
+    pinned: bool = False  # this request may be keeping it on disk; no other file is released
     # The pin bears the request's name, so a second release is harmless. Otherwise it is a count,
     # which an eviction wipes and any release lowers.
     named: bool = False
-    bad_cartridge: bool = False  # it has failed, and the site says that its cartridge is at fault
 
     @property
-    def locality(self) -> tuple[str | None, str | None]:
-        """Gives this news as an answer of `Adapter.locality`."""
+    def location(self) -> Location:
         if self.state in ("failed", "unlisted"):
-            return None, self.error or None
-        return "DISK" if self.state == "on_disk" else "TAPE", None
+            return Location(error=self.error or None)
+        return Location("DISK" if self.state == "on_disk" else "TAPE")
 
 
 class Entry(NamedTuple):
@@ -98,13 +111,14 @@ class Adapter(Protocol):
 
     async def cancel(self, request: str, paths: Sequence[str]) -> None: ...
 
-    async def release(self, request: str, paths: Sequence[str]) -> None: ...
+    async def release(self, request: str, paths: Sequence[str]) -> None:
+        """Return once the request keeps none of these files on disk."""
 
     async def forget(self, request: str) -> None:
         """Delete a request that holds nothing any more."""
 
-    async def locality(self, path: str) -> tuple[str | None, str | None]:
-        """Where the file is, in the words of WLCG, or else the site's error."""
+    async def locate(self, paths: Sequence[str]) -> dict[str, Location]:
+        """Return the location of each of these files. It recalls none."""
 
     async def size(self, path: str) -> int | None:
         """The length of a file that need not be staged, if the site tells. It never raises."""

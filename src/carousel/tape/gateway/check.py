@@ -13,7 +13,7 @@ from carousel.backoff import Backoff
 from carousel.errors import BadInput, CarouselError, Corrupt, Unavailable
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage.client import SourceBroke
-from carousel.tape.gateway.adapter import Adapter, NotDone, Refused, ReplyLost
+from carousel.tape.gateway.adapter import Adapter, Location, NotDone, Refused, ReplyLost
 
 FIRST_PAUSE_S = 0.1
 
@@ -32,17 +32,18 @@ async def check(
     site: Adapter, name: str, poll_s: float, wait_s: float, say: Callable[[str], None]
 ) -> Outcome:
     """It has worked if `bytes` is set and `error` is not."""
-    path, locality, error = site.path_of(name), None, None
+    path, location = site.path_of(name), Location()
     try:
         await site.connect()
         with contextlib.suppress(Refused):
-            locality, error = await site.locality(path)
+            location = (await site.locate([path]))[path]
     except Refused as refusal:
         raise BadInput(f"{refusal}; check the url in [tape]") from None
     except NotDone as failure:
         raise failure.cause from None
     except ReplyLost as lost:
         raise Unavailable(str(lost)) from None
+    locality, error = location
     outcome = Outcome(site.name, site.endpoint, path, locality, None)
     if locality == "LOST" or (error and not locality):
         outcome.error = error or locality
@@ -51,9 +52,15 @@ async def check(
         async with contextlib.AsyncExitStack() as undo:
             if locality != "NONE":  # sites refuse to stage an empty file
                 say(f"Staging {path}, for up to {units.duration(wait_s)}.")
-                request = await site.stage([path])
-                undo.push_async_callback(_let_go, site, request, path)
-                await _await_file(site, request, path, poll_s, wait_s)
+                try:
+                    request = await site.stage([path])
+                except Refused as refusal:
+                    if not location.on_disk:
+                        raise
+                    say(f"{refusal}. The file is on disk, so check one that is only on tape too.")
+                else:
+                    undo.push_async_callback(_let_go, site, request, path)
+                    await _await_file(site, request, path, poll_s, wait_s)
             outcome.bytes, outcome.adler32 = await _download(site, path)
     except (CarouselError, NotDone, Refused, ReplyLost, SourceBroke) as failure:
         outcome.error = str(failure)

@@ -32,7 +32,7 @@ from carousel.protocol.tape import (
 )
 from carousel.storage.client import SourceBroke
 from carousel.tape.backend import Send, hello_of, wait_until
-from carousel.tape.gateway.adapter import Adapter, News, NotDone, Refused, ReplyLost
+from carousel.tape.gateway.adapter import Adapter, Location, News, NotDone, Refused, ReplyLost
 from carousel.tape.gateway.calls import Calls
 from carousel.tape.gateway.copying import Copier
 from carousel.tape.gateway.holds import PAUSES, Hold, Holds, by_request
@@ -51,6 +51,7 @@ INHERIT_S = 10.0  # from the first leader, until holds from before a restart are
 OVERDUE_FRACTION = 1 / 2  # of the bytes and the requests: overdue ones past this are cancelled
 # Of `staged_bytes`: more for a cartridge whose uncancelled requests the site may yet serve in time.
 TAKEN_BACK_FRACTION = 1 / 16
+NEVER_STAGED = News("on_disk")
 
 
 class Gateway:
@@ -112,7 +113,7 @@ class Gateway:
             elif read.size or self._site.stages_empty_files:
                 visit.waiting.append(job)
             else:
-                self._start_copy(job, None, named=False)
+                self._start_copy(job)
         visit.wake.set()
         self._turns.assign()
         if self._calls.troubles or self._turns.slowed:
@@ -334,12 +335,16 @@ class Gateway:
         try:
             holds = await self._holds.stage([(job.path, job.read) for job in batch])
         except (Refused, TooLarge) as refusal:
-            if len(batch) == 1:
-                self._failed(batch[0], "media", str(refusal))
+            too_large = isinstance(refusal, TooLarge)
+            left = batch if too_large else await self._copy_those_on_disk(batch)
+            if len(left) < len(batch):
+                visit.waiting.extendleft(reversed(left))
+            elif len(batch) == 1:
+                self._failed(batch[0], str(refusal))
                 self._turns.requested(visit, 1)
             else:
                 _halve(visit, batch)
-                if isinstance(refusal, TooLarge):
+                if too_large:
                     self._request_files = min(self._request_files, visit.request_files)
         except ReplyLost as lost:
             await self._await_site()
@@ -361,6 +366,23 @@ class Gateway:
             self._busy -= 1
         self._drop_unwanted(visit)
 
+    async def _copy_those_on_disk(self, jobs: list[Job]) -> list[Job]:
+        """Return the other jobs. A site may refuse to stage a file because it needs no stage."""
+        if unseen := [job for job in jobs if not job.off_disk]:
+            found = await self._locate([job.path for job in unseen])
+            for job in unseen:
+                job.off_disk = not found[job.path].on_disk
+                if not job.off_disk:
+                    self._turns.served(job.visit, job.read.size)
+                    self._start_copy(job)
+        return [job for job in jobs if job.off_disk]
+
+    async def _locate(self, paths: list[str]) -> dict[str, Location]:
+        try:
+            return await self._site.locate(paths)
+        except (NotDone, ReplyLost, Refused):
+            return dict.fromkeys(paths, Location())
+
     async def _await_site(self) -> None:
         """Wait while the site is down, so that an outage uses up no tries."""
         with contextlib.suppress(Refused):
@@ -372,7 +394,7 @@ class Gateway:
         if job.unwanted:
             self._fail(job, "taken_back")
         elif job.stages >= MAX_TRIES:
-            self._failed(job, "media", f"gave up after {job.stages} tries: {why}")
+            self._failed(job, f"gave up after {job.stages} tries: {why}")
         else:
             ended = job.visit.id not in self._turns.visits
             visit = job.visit = self._turns.visit(job.visit.id, job.visit.cartridge)
@@ -391,7 +413,7 @@ class Gateway:
                 self._count(str(refusal))
                 if self._holds.park_if_silent(request, holds):
                     for job in [visit.requested.pop(hold) for hold in reversed(holds)]:
-                        self._failed(job, "media", str(refusal))
+                        self._failed(job, str(refusal))
                 continue
             for hold in holds:
                 self._learn(visit, hold, news[hold.path], cancelled=False)
@@ -426,35 +448,33 @@ class Gateway:
         del visit.requested[hold]
         if news.state == "on_disk":
             self._turns.served(visit, hold.size)
-            self._start_copy(job, hold, news.named)
+            self._start_copy(job, hold, news)
             return
         self._holds.let_go(hold, news)
         if cancelled:
             self._give_back(job)
         elif news.state == "failed" or news.error:
-            whole = news.bad_cartridge and not visit.to_tranche  # which lies on others too
-            cause: FailureCause = "cartridge" if whole else "media"
-            self._failed(job, cause, news.error or "the site failed its read")
+            self._failed(job, news.error or "the site failed its read")
         else:
             self._stage_again(job, "the site dropped or evicted it")
 
-    def _start_copy(self, job: Job, hold: Hold | None, named: bool) -> None:
+    def _start_copy(self, job: Job, hold: Hold | None = None, news: News = NEVER_STAGED) -> None:
         self._busy += 1
-        self._tasks.create_task(self._copy(job, hold, named))
+        self._tasks.create_task(self._copy(job, hold, news))
 
-    async def _copy(self, job: Job, hold: Hold | None, named: bool) -> None:
+    async def _copy(self, job: Job, hold: Hold | None, news: News) -> None:
         """A hold that is not `named` after our request is a count, which eviction has wiped."""
         await self._connected.wait()
         evicted = not await self._try_copying(job)
         if self._blocked.pop(job, None):
             self._calls.changed.set()
-        if hold and evicted and not named:
+        if hold and evicted and not news.named:
             self._holds.drop([hold])
         elif hold:
-            self._holds.release(hold)
+            self._holds.let_go(hold, news)
         if evicted:
             why = f"the site evicted {job.path} before it was copied"
-            if hold:  # otherwise it is empty, and this site needs even that staged
+            if hold:  # otherwise it was never staged
                 self._count(why, job.path)
             self._stage_again(job, why)
         self._busy -= 1
@@ -479,7 +499,7 @@ class Gateway:
             if busy and not job.unwanted:
                 continue
             await self._await_site()
-            if await self._is_evicted(job.path):
+            if (await self._locate([job.path]))[job.path].locality == "TAPE":
                 return False
             if (tries := tries + 1) == 1:
                 log.warning("a download failed: %s", error)
@@ -489,12 +509,6 @@ class Gateway:
                 return True
             await asyncio.sleep(max(PAUSES.after(tries - 1) * self._poll_s, wait_s))
 
-    async def _is_evicted(self, path: str) -> bool:
-        try:
-            return (await self._site.locality(path))[0] == "TAPE"
-        except (NotDone, ReplyLost, Refused):
-            return False
-
     def _copied(self, job: Job, failure: ReadFailure | None) -> None:
         if failure is None:
             self._count(None)
@@ -502,7 +516,7 @@ class Gateway:
         elif failure.cause == "node":
             self._finish(job, failure)
         else:
-            self._failed(job, "media", failure.detail)
+            self._failed(job, failure.detail)
 
     def _drop_unwanted(self, visit: Visit) -> None:
         unwanted = [job for job in visit.waiting if job.unwanted]
@@ -511,10 +525,10 @@ class Gateway:
             for job in unwanted:
                 self._fail(job, "taken_back")
 
-    def _failed(self, job: Job, cause: FailureCause, error: str) -> None:
+    def _failed(self, job: Job, error: str) -> None:
         """Report a read that the site has failed, and count it."""
         self._count(f"{job.path}: {error}", job.path)
-        self._fail(job, cause, error)
+        self._fail(job, "media", error)
 
     def _fail(self, job: Job, cause: FailureCause, detail: str = "") -> None:
         self._finish(job, ReadFailure(job.read.copy, cause, detail))

@@ -45,6 +45,7 @@ class Job(msgspec.Struct, eq=False):
     stages: int = 0
     unlisted_polls: int = 0
     unwanted: bool = False
+    off_disk: bool = False  # its stage was refused, and the site did not show it on disk
     copying: bool = False  # its node may be receiving it
     over: bool = False  # for the leader, though a call about it may still be waiting
     crowded_out: bool = False  # overdue, and its request is to be cancelled for lack of room

@@ -5,7 +5,7 @@ import uuid
 from collections.abc import Sequence
 from datetime import timedelta
 from pathlib import Path
-from typing import TypeVar
+from typing import Literal, TypeVar
 from urllib.parse import quote
 
 import aiohttp
@@ -16,7 +16,7 @@ from carousel.config import RestConfig
 from carousel.errors import BadInput, Forbidden, TooFast, TooLarge, Unavailable
 from carousel.net import http
 from carousel.storage import pull
-from carousel.tape.gateway.adapter import News, NotDone, Refused, ReplyLost
+from carousel.tape.gateway.adapter import Location, News, NotDone, Refused, ReplyLost
 from carousel.tape.gateway.door import Door, canonical, checked_url
 from carousel.tape.rest import schema
 
@@ -111,7 +111,13 @@ class RestAdapter(Door):
 
     async def _undo(self, url: URL, request: str, paths: Sequence[str]) -> None:
         """A site answers with nothing, and so may a front that stands in for it. A ping tells."""
-        if (data := await self._call("POST", url, schema.Paths(list(paths)))).strip():
+        try:
+            data = await self._call("POST", url, schema.Paths(list(paths)))
+        except _Answered as refusal:
+            if schema.NOT_IN_REQUEST in str(refusal):
+                return
+            raise
+        if data.strip():
             _decode(data, object, url)
         try:
             await self._confirm(request)
@@ -129,9 +135,12 @@ class RestAdapter(Door):
     async def forget(self, request: str) -> None:
         await self._call("DELETE", self._url("stage", request))
 
-    async def locality(self, path: str) -> tuple[str | None, str | None]:
-        info = (await self._locate([path])).get(path) or schema.ArchiveInfo(path)
-        return info.locality, info.error
+    async def locate(self, paths: Sequence[str]) -> dict[str, Location]:
+        url = self._base / "archiveinfo"
+        data = await self._call("POST", url, schema.Paths(list(dict.fromkeys(paths))))
+        infos = _decode(data, list[schema.ArchiveInfo], url)
+        found = {canonical(info.path): Location(info.locality, info.error) for info in infos}
+        return {path: found.get(path, Location()) for path in paths}
 
     async def _status(self, request: str) -> dict[str, schema.FileStatus]:
         """Its files by path, or none if the site does not know the request."""
@@ -147,13 +156,14 @@ class RestAdapter(Door):
         return {canonical(file.path): file for file in status.files}
 
     async def _explain(self, failed: list[str], news: dict[str, News]) -> None:
-        """Add what `archiveinfo` says of files that have failed.
+        """Add what `archiveinfo` says of files that have failed. dCache fails the stage of a
+        file that has no tape copy by policy, though that file can be read.
 
         To a token that it refuses, an older EOS shows every file as failed, even one that is
         pinned. Such an answer is no news.
         """
         try:
-            infos = await self._locate(failed)
+            infos = await self.locate(failed)
         except (NotDone, ReplyLost, Refused):
             infos = {}
         unknown = not any(info.locality for info in infos.values())
@@ -163,17 +173,12 @@ class RestAdapter(Door):
                 f"the site denies us {failed[0]} ({news[failed[0]].error}). "
                 "Check the token and the url in [tape]"
             )
-        for path in infos.keys() & failed:
-            info, bad = infos[path], infos[path].locality in ("LOST", "UNAVAILABLE")
+        for path, info in infos.items():
+            bad = info.locality in ("LOST", "UNAVAILABLE")
             more = f"it is {info.locality}" if bad else None if info.locality else info.error
             error = "; ".join(dict.fromkeys(filter(None, [news[path].error, more])))
-            unavailable = info.locality == "UNAVAILABLE"
-            news[path] = news[path]._replace(error=error, bad_cartridge=unavailable)
-
-    async def _locate(self, paths: list[str]) -> dict[str, schema.ArchiveInfo]:
-        url = self._base / "archiveinfo"
-        data = await self._call("POST", url, schema.Paths(list(dict.fromkeys(paths))))
-        return {canonical(i.path): i for i in _decode(data, list[schema.ArchiveInfo], url)}
+            state: Literal["on_disk", "failed"] = "on_disk" if info.on_disk else "failed"
+            news[path] = news[path]._replace(state=state, error=error)
 
     def _url(self, resource: str, request: str) -> URL:
         return (self._base / resource).joinpath(quote(request, safe=""), encoded=True)
@@ -259,7 +264,7 @@ def _why(data: bytes) -> str:
         problem = msgspec.json.decode(data, type=schema.Problem)
     except (msgspec.DecodeError, UnicodeDecodeError):
         return _NO_REASON
-    return f"{problem.title}: {problem.detail}" if problem.detail else problem.title
+    return ": ".join(filter(None, [problem.title, problem.detail])) or _NO_REASON
 
 
 def _decode(data: bytes, kind: type[T], url: URL) -> T:

@@ -1,4 +1,4 @@
-"""How the three servers differ, as read in their source."""
+"""How the three servers differ, as read in their source and, for StoRM, as seen at a server."""
 
 import msgspec
 
@@ -21,8 +21,13 @@ class Dialect(msgspec.Struct, frozen=True):
     strict_keys: bool = False  # a stage request may have no key but `files`
     firm_pins: bool = False  # they last for `diskLifetime`, even when the cache is full
     counts_holds: bool = False  # a release ignores its id, and takes away anybody's hold
-    checks_release: bool = False  # its id and its paths
-    stops_recalls: bool = True  # when they are cancelled
+    # A release checks its id and its paths, and misses some that a request has. Nothing pins a
+    # file, so it may go once its request has gone.
+    checks_release: bool = False
+    # The tape system takes a cartridge's files together. They are then STARTED, and come even if
+    # they are cancelled.
+    hands_over: bool = False
+    status_is_text: bool = False  # in an error's body
     # CTA is behind it. Unless the library has a `mount_age_s`, it has these rules and other users.
     mount_age_s: float | None = None
     others_mount_s: float = 0
@@ -41,11 +46,12 @@ DIALECTS = {
         starts_at_once=True,
         strict_keys=True,
         firm_pins=True,
+        status_is_text=True,
     ),
     "eos": Dialect(
         has_states=False, counts_holds=True, mount_age_s=SITE_MOUNT_AGE_S, others_mount_s=1_800
     ),
-    "storm": Dialect(explains=False, checks_release=True, stops_recalls=False),
+    "storm": Dialect(explains=False, checks_release=True, hands_over=True),
 }
 
 

@@ -11,6 +11,9 @@ DISCOVERY_PATH = "/.well-known/wlcg-tape-rest-api"
 VERSION = "v1"
 # EOS has no states. This error is how it shows a file that was cancelled, or evicted since.
 NOT_REQUESTED = "File not requested with request ID"
+# StoRM refuses so to cancel or release `/a/f` if the request also has `/a-b/f`. It pins nothing,
+# and the request's deletion ends its recalls, so nothing is left to undo.
+NOT_IN_REQUEST = "File missing from stage request"
 
 
 class Body(msgspec.Struct, rename="camel", omit_defaults=True):
@@ -71,10 +74,10 @@ class ArchiveInfo(Body):
 
 
 class Problem(Body):
-    """RFC 7807."""
+    """RFC 7807, in which every member is optional."""
 
-    status: int
-    title: str
+    status: Any = None  # dCache writes it as a string
+    title: str | None = None
     detail: str | None = None
 
 

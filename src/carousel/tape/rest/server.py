@@ -98,11 +98,6 @@ def _json(body: object, status: int = 200, content_type: str = "application/json
     return web.Response(body=msgspec.json.encode(body), status=status, content_type=content_type)
 
 
-def _problem(status: int, detail: str) -> web.Response:
-    body = schema.Problem(status, HTTPStatus(status).phrase, detail)
-    return _json(body, status, "application/problem+json")
-
-
 async def _body(request: web.Request, kind: type[T]) -> T:
     try:
         return msgspec.json.decode(await request.read(), type=kind)
@@ -138,13 +133,18 @@ class _Front:
         if self._token_file and request.path != schema.DISCOVERY_PATH:
             offered = request.headers.get("Authorization", "").encode(errors="replace")
             if not hmac.compare_digest(offered, f"Bearer {read_token(self._token_file)}".encode()):
-                return _problem(401, "the bearer token is missing or wrong")
+                return self._problem(401, "the bearer token is missing or wrong")
         try:
             if request.method == "POST" and self._site.next_trouble("busy"):
                 raise TooFast("try again later")
             return await handler(request)
         except CarouselError as error:
-            return _problem(error.http_status, str(error))
+            return self._problem(error.http_status, str(error))
+
+    def _problem(self, status: int, detail: str) -> web.Response:
+        written = str(status) if self._site.dialect.status_is_text else status
+        body = schema.Problem(written, HTTPStatus(status).phrase, detail)
+        return _json(body, status, "application/problem+json")
 
     def _perhaps_lose_reply(self, request: web.Request, trouble: str) -> None:
         if self._site.next_trouble(trouble) and request.transport:
@@ -202,7 +202,7 @@ class _Front:
         if wants_bytes and self._site.next_trouble("eviction"):
             self._site.evict(path)
         if wants_bytes and extent.length and not self._site.download(path):
-            return _problem(503, "the file is on tape only: stage it first")
+            return self._problem(503, "the file is on tape only: stage it first")
         response = web.StreamResponse()
         response.content_length = extent.length
         if "adler32" in request.headers.get("Want-Digest", "").lower():

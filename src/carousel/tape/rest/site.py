@@ -11,7 +11,7 @@ import random
 import time
 import uuid
 from collections import defaultdict, deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from typing import Literal
@@ -66,6 +66,7 @@ class _File(msgspec.Struct):
     extent: Extent
     serial: int = 0  # of its read
     downloaded: bool = False
+    handed_over: bool = False
     waiting: dict[str, _Entry] = {}  # by request
     pins: dict[str, float] = {}  # by request: when it expires
 
@@ -122,6 +123,7 @@ class TapeSite(Machine):
         self._queued: deque[Callable[[], None]] = deque()  # stages and releases that wait to run
         self._coming: dict[str, _File] = {}
         self._reads: dict[int, _File] = {}
+        self._to_hand_over: dict[int, list[_File]] = defaultdict(list)  # by cartridge
         self._cache: dict[str, _File] = {}  # oldest first
         self._serials = itertools.count(1)
         self._checked_s = 0.0
@@ -195,24 +197,24 @@ class TapeSite(Machine):
         return schema.Status(files, name, created, created, stamp(completed_s))
 
     def cancel(self, name: str, paths: Sequence[str]) -> None:
+        self._cancel(name, self._entries(name, paths))
+
+    def _cancel(self, name: str, entries: dict[str, _Entry]) -> None:
         self.settle()
         unwanted = []
-        for path, entry in self._entries(name, paths).items():
+        for path, entry in entries.items():
             if entry.finished_s is None:
                 entry.finish("CANCELLED")
                 file = self._coming.get(path)
-                if (
-                    file
-                    and file.waiting.pop(name, None)
-                    and not file.waiting
-                    and self.dialect.stops_recalls
-                ):
+                if file and file.waiting.pop(name, None) and not (file.waiting or file.handed_over):
                     unwanted.append(file.serial)
         self.drives.take_back(self.now(), unwanted)
         self.settle()
 
     def delete(self, name: str) -> None:
-        self.cancel(name, list(self._request(name).entries))
+        self._cancel(name, entries := self._request(name).entries)
+        if self.dialect.checks_release:
+            self._unpin(name, list(entries))
         del self._requests[name]
 
     def release(self, name: str, paths: Sequence[str]) -> None:
@@ -244,8 +246,7 @@ class TapeSite(Machine):
             return schema.ArchiveInfo(path, "NONE")
         if canonical(path) in self._cache:
             return schema.ArchiveInfo(path, "DISK_AND_TAPE")
-        unreadable = self.namespace.labels[found[0]] in self.drives.unreadable
-        return schema.ArchiveInfo(path, "UNAVAILABLE" if unreadable else "TAPE")
+        return schema.ArchiveInfo(path, "TAPE")
 
     def download(self, path: str) -> bool:
         """False if the file is not on disk."""
@@ -262,8 +263,8 @@ class TapeSite(Machine):
         return [path for path, file in self._cache.items() for _ in file.pins]
 
     def close(self) -> None:
-        for name in list(self._requests):
-            self.delete(name)
+        for name, request in self._requests.items():
+            self._cancel(name, request.entries)
         self._run_queued()
         for path in self.pinned():
             self.events.add("pin_left", path)
@@ -284,8 +285,12 @@ class TapeSite(Machine):
                     self.evict(path)
 
     def read_began(self, drive: int, read: Read, start_s: float, end_s: float) -> bool:
-        for entry in self._reads[read.copy].waiting.values():
-            entry.state, entry.started_s = "STARTED", time.time()
+        first = self._reads[read.copy]
+        for file in first, *self._to_hand_over.pop(first.cartridge, ()):
+            file.handed_over = self.dialect.hands_over
+            for entry in file.waiting.values():
+                if entry.finished_s is None:
+                    entry.state, entry.started_s = "STARTED", time.time()
         return True
 
     def read_ended(
@@ -346,6 +351,7 @@ class TapeSite(Machine):
             self._reads[file.serial] = file
             by_cartridge[file.cartridge].append(file)
         for number, group in by_cartridge.items():
+            self._to_hand_over[number] += group * self.dialect.hands_over
             reads = [Read(f.serial, 0, f.extent.length, 0, "", f.path) for f in group]
             order = Recall(number + 1, self.namespace.labels[number], reads, True, 0)
             positions, sizes = [f.extent.position for f in group], [f.extent.size for f in group]
@@ -363,7 +369,17 @@ class TapeSite(Machine):
 
     def _entries(self, name: str, paths: Sequence[str]) -> dict[str, _Entry]:
         entries = self._request(name).entries
-        try:
-            return {path: entries[path] for path in map(canonical, paths)}
-        except KeyError as error:
-            raise BadInput(f"{error.args[0]} is not in request {name}") from None
+        found = set(_found_by_storm(entries)) if self.dialect.checks_release else entries
+        for path in (path for path in map(canonical, paths) if path not in found):
+            why = schema.NOT_IN_REQUEST if self.dialect.checks_release else "not in the request"
+            raise BadInput(f"{why}: {path}")
+        return {path: entries[path] for path in map(canonical, paths)}
+
+
+def _found_by_storm(paths: Iterable[str]) -> Iterator[str]:
+    """StoRM sorts a request's paths by their bytes, and searches them as if by their parts."""
+    highest: list[str] = []
+    for path in sorted(paths):
+        if (parts := path.split("/")) >= highest:
+            highest = parts
+            yield path
