@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 
 from carousel.core.catalog.records import TaskState
+from carousel.core.tasks.attempts import StartLimit
 from carousel.core.views.room import _ways_to_more
 from carousel.errors import Conflict
 from carousel.protocol.commands import ChangeNode, HoldCartridge, Limit
@@ -287,7 +288,7 @@ def test_a_drain_does_not_wait_for_ever_for_a_campaign_that_may_start_no_task():
     site.tell("older", "suspend")
     site.submit("held-back", [list(range(80, 120))], estimate_s=100)
     queue = site.engine.scheduler.queues.all[1]
-    queue.allow(0)
+    queue.allow(StartLimit.STEPS, 0)
     site.command(Limit(lift=True))
     site.until(lambda: queue.ready)
     site.tell("older", "resume")

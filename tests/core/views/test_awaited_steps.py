@@ -128,7 +128,7 @@ def test_a_campaign_that_was_held_back_for_its_destination_is_not_held_once_all_
     site.wait(600)
     production = site.engine.scheduler.production
     assert production.holds_back(site.catalog.campaign("reco"))
-    production._hold_back = lambda: None  # it hears of the deliveries a step later
+    production._stop = lambda *_: None  # it hears of the deliveries a step later
     site.down = False
     site.until(lambda: not site.status("reco").undelivered)
     assert site.status("reco").open and not site.status("reco").ending

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import numpy as np
 
@@ -20,7 +20,7 @@ from carousel.core.steps.reader import Reader
 from carousel.core.steps.riders import Riders
 from carousel.core.steps.turnover import NODES_FRACTION, Turnover
 from carousel.core.steps.undelivered import Undelivered
-from carousel.core.tasks.attempts import Run
+from carousel.core.tasks.attempts import Run, StartLimit
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.storage import PaceOutputs
 from carousel.protocol.worker import Result
@@ -47,7 +47,7 @@ class Production:
         self._turnovers: dict[int, Turnover] = {}  # by root
         self._busy: dict[int, Reader] = {}  # those that may have work
         self._halts: Counter[Campaign] = Counter()  # by the campaign that reads tape
-        self._backed_up: set[Campaign] = set()  # roots that were last held back for a destination
+        self._stopped: defaultdict[StartLimit, set[Campaign]] = defaultdict(set)
         for campaign in context.catalog.unsealed():
             self._add(campaign)
             if campaign.active and not campaign.reads_tape:
@@ -73,9 +73,21 @@ class Production:
             yield
         finally:
             self._halts -= {source: 1}
-            for reader in self.readers.values():
-                if source_of(reader.campaign) is source:
-                    reader.queue.allow(None)
+            self._stop_halted()
+
+    def _stop_halted(self) -> None:
+        steps = (it.campaign for it in self.readers.values()) if self._halts else ()
+        self._stop(StartLimit.REDO, set(filter(self._is_halted, steps)))
+
+    def _stop(self, limit: StartLimit, campaigns: set[Campaign]) -> None:
+        """Have this limit stop these campaigns, and no others."""
+        if not (campaigns or self._stopped[limit]):
+            return
+        freed, self._stopped[limit] = self._stopped[limit] - campaigns, campaigns
+        for campaign in campaigns | freed:
+            self._queues.all[campaign.id].allow(limit, None if campaign in freed else 0)
+        if freed:
+            self._context.wake(self._context.now)
 
     def _is_halted(self, campaign: Campaign) -> bool:
         return bool(self._halts) and source_of(campaign) in self._halts
@@ -147,7 +159,7 @@ class Production:
             reader.listings.trim()
             if campaign.ended and not self._may_revive(reader):
                 del self._busy[campaign.id]
-        awaiting = self._release_parents()
+        self._find_awaited_suppliers()
         turnovers = list(self._turnovers.values())
         paced = [t for t in turnovers if not all(member.ended for member in t.root.family)]
         for turnover in turnovers:
@@ -158,27 +170,18 @@ class Production:
         for turnover in paced:
             if not self._is_halted(turnover.root):
                 self._cancel(turnover.pace(len(paced)))
-        if self._backed_up or context.backed_up:
-            self._hold_back()
         if self._undelivered.paced:
             self._undelivered.advance()
         if paced or self._undelivered.paced or self._told:
             self._tell_nodes(paced)
-        for member in (member for root in awaiting for member in root.family):
-            self._queues.all[member.id].allow(0)
-        for reader in self.readers.values() if self._halts else ():
-            if self._is_halted(reader.campaign):
-                reader.queue.allow(0)
+        self._stop(StartLimit.DESTINATION, _families(context.backed_up))
+        self._stop(StartLimit.SUPPLIER, _families(self.awaited_suppliers))
+        self._stop_halted()
 
-    def _release_parents(self) -> dict[Campaign, Campaign]:
-        """Bring `awaited_suppliers` up to date, and let those run that no longer wait."""
+    def _find_awaited_suppliers(self) -> None:
         queued = (it for it in self._busy.values() if it.follower and not it.queue.live)
         pairs = ((it.step.parent, self._supplier_to_await(it)) for it in queued)
-        before, self.awaited_suppliers = self.awaited_suppliers, {p: s for p, s in pairs if s}
-        for root in before.keys() - self.awaited_suppliers.keys():
-            for member in root.family:
-                self._queues.all[member.id].allow(None)
-        return self.awaited_suppliers
+        self.awaited_suppliers = {parent: supplier for parent, supplier in pairs if supplier}
 
     def _supplier_to_await(self, reader: Reader) -> Campaign | None:
         """Return a new step's supplier, if the parent should commit nothing until that has ended.
@@ -256,17 +259,7 @@ class Production:
         return bool(waits and reader.follower and not reader.follower.caught_up)
 
     def holds_back(self, root: Campaign) -> bool:
-        return root in self._backed_up
-
-    def _hold_back(self) -> None:
-        """One campaign's destination must not fill the output area for all."""
-        before, self._backed_up = self._backed_up, set(self._context.backed_up)
-        for root in before | self._backed_up:
-            held = root in self._backed_up
-            for member in root.family if held or root.id not in self._turnovers else ():
-                self._queues.all[member.id].allow(0 if held else None)  # or its turnover has said
-        if before - self._backed_up:
-            self._context.wake(self._context.now)
+        return root in self._stopped[StartLimit.DESTINATION]
 
     def _tell_nodes(self, paced: list[Turnover]) -> None:
         families = [[member.id for member in turnover.root.family] for turnover in paced]
@@ -303,7 +296,7 @@ class Production:
         elif not through and root.id in self._turnovers:
             del self._turnovers[root.id]
             for member in root.family:
-                self._queues.all[member.id].allow(None)
+                self._queues.all[member.id].allow(StartLimit.STEPS, None)
         for reader in root.readers:
             if reader.id < self._queues.known:
                 self._queues.all[reader.id].use_reserve(through)
@@ -435,6 +428,10 @@ class Production:
                 own.former.released(np.unique(own.step.sources_of(own.step.key.values[rows])[0]))
         else:
             own.feeder.search()
+
+
+def _families(roots: Iterable[Campaign]) -> set[Campaign]:
+    return {member for root in roots for member in root.family}
 
 
 _CHANGES = (

@@ -28,7 +28,7 @@ from carousel.core.outputs.room import capacity_bytes
 from carousel.core.peers import domains
 from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
 from carousel.core.steps.reader import Reader
-from carousel.core.tasks.attempts import Run, TaskQueue
+from carousel.core.tasks.attempts import Run, StartLimit, TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 
 COPIES = 2
@@ -295,7 +295,7 @@ class Turnover:
             drained = not self._regroup(readers)
         allowance = allowed()
         for queue in queues:
-            queue.allow(-(-allowance // max(len(wanting), 1)))
+            queue.allow(StartLimit.STEPS, -(-allowance // max(len(wanting), 1)))
         is_short = starved and bool(gathering) and stuck() and not self._outage()
         if self._lasts(is_short) and may_cut:
             for former in gathering:

@@ -4,6 +4,7 @@ import math
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from enum import IntEnum, auto
 
 import msgspec
 import numpy as np
@@ -37,6 +38,22 @@ MENDS_NOTHING = ("max_running", "keep_logs", "intermediate", "discard_unread")  
 Parties = tuple[Party, Party]  # a group, and an owner in it
 
 
+class StartLimit(IntEnum):
+    """What may keep a campaign from starting attempts. `gate.py` takes the least of them."""
+
+    PHASE = auto()  # it has no claims, is paused, or waits for earlier deletes
+    BREAKER = auto()
+    # Their owners write these four into `TaskQueue.limits`.
+    SUPPLIER = auto()  # a new step of it waits for shared files, and is to share its pass over tape
+    DESTINATION = auto()  # its undelivered outputs fill their part of the output area
+    REDO = auto()  # a redo is working out which of its tasks to run again
+    STEPS = auto()  # its outputs wait for the steps that read them
+    NODES = auto()  # too few storage nodes take outputs
+    GROUP = auto()  # its group's outputs fill their part of the output area
+    MAX_RUNNING = auto()
+    NEW_LEADER = auto()  # its attempts must be counted, and some workers have yet to come back
+
+
 class TaskQueue(Backlog):
     """A campaign's backlog, and what is known of its attempts and of the workers it can use."""
 
@@ -50,7 +67,7 @@ class TaskQueue(Backlog):
         # For a step: where a task's inputs are. With None, it is queued again when they are back.
         self.find_inputs: Callable[[int], list[Input] | None] | None = None
         self.frees_room = False  # its commits remove outputs, so it may use the nodes' reserve
-        self.allowance: int | None = None  # if its outputs wait for a step: attempts it may start
+        self.limits: dict[StartLimit, int] = {}  # the attempts that each allows it to start
         self.parent_is_sick = False  # of a step that reads tape, and then keeps its files
         self.single = campaign.single
         self.live = False  # it is active, and its files can be traced to its tasks
@@ -161,13 +178,10 @@ class TaskQueue(Backlog):
         wanting = self.campaign.may_run and bool(self.runs or self.ready_tasks())
         return wanting and all(run.started == NOT_STARTED for run in runs)
 
-    def startable_tasks(self) -> int:
-        """How many would be handed out now, if there were slots enough."""
-        count = self.ready_tasks() + (0 if self.outlasted else len(self.outlasting))
-        count = min(count, max(self.max_running - self.load, 0))
-        if self.only_probed:
-            count = min(count, self.breaker.probes)
-        return count if self.allowance is None else min(count, max(self.allowance, 0))
+    @property
+    def allowance(self) -> int | None:
+        """What `limits` allow, if there is any."""
+        return max(min(self.limits.values()), 0) if self.limits else None
 
     @property
     def stalled(self) -> bool:
@@ -277,8 +291,12 @@ class TaskQueue(Backlog):
     def find_inputs_with(self, find: Callable[[int], list[Input] | None]) -> None:
         self.find_inputs = find
 
-    def allow(self, attempts: int | None) -> None:
-        self.allowance = attempts
+    def allow(self, limit: StartLimit, attempts: int | None) -> None:
+        """Set the caller's own limit, or lift it with None. Each new attempt uses up one."""
+        if attempts is None:
+            self.limits.pop(limit, None)
+        else:
+            self.limits[limit] = attempts
 
     def use_reserve(self, allowed: bool) -> None:
         self.frees_room = allowed
@@ -473,6 +491,8 @@ class Worker:
         queue.assigned, host.assigned, count = serial, host_serial, len(entries)
         self.load += count
         queue.load += count
+        for limit in queue.limits:
+            queue.limits[limit] -= count
         group.attempts += count
         owner.attempts += count
         group.served = owner.served = attempt - 1

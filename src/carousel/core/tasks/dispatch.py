@@ -12,12 +12,11 @@ import numpy as np
 
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import passes_through
 from carousel.core.catalog.groups import RoomLeft
 from carousel.core.context import Context
 from carousel.core.interface import Peer
-from carousel.core.peers import domains
 from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run, TaskQueue, Worker
+from carousel.core.tasks.gate import Gate
 from carousel.core.tasks.nearness import Nearness
 from carousel.core.tasks.overflow import Entry
 from carousel.core.tasks.queues import TaskQueues
@@ -58,49 +57,25 @@ class Dispatcher:
         workforce: Workforce,
         room_to_start: Callable[[Campaign], float],
     ) -> None:
-        self._context, self._buffer, self._room_to_start = context, buffer, room_to_start
+        self._context, self._buffer = context, buffer
+        self.gate = Gate(context, workforce, room_to_start)
         self._queues, self._workforce = queues, workforce
         self._nearness = Nearness(buffer)
         self._allowance = 0
         self._workers_seen = 0  # `workers_joined`, at the last step
-        self._room_of: Callable[[str], RoomLeft | None] = lambda _: None  # for outputs, by group
-        self._rooms: dict[str, RoomLeft | None] = {}  # its answers since the step began
         self._crowds: defaultdict[str, Crowd] = defaultdict(Crowd)
 
-    @property
-    def outputs_blocked(self) -> bool:
-        return not domains.are_enough([node for node in self._context.nodes if node.writable])
-
     def outputs_allowed(self, queue: TaskQueue) -> int:
-        """Return for how many more of its attempts the campaign's group has room."""
-        group = queue.parties[0]
-        if (name := str(group[0])) not in self._rooms:
-            self._rooms[name] = self._room_of(name)
-        root, left = queue.campaign.root, self._rooms[name]
-        if not left or passes_through(root):
-            queue.output_bytes = 0
-            # One that has begun has its own pace, and its step may wait for further outputs.
-            may_run = not left or left.passing > 0 or queue.frees_room or root.facts.output_bytes
-            if may_run and left and (quota := self._room_to_start(queue.campaign)) < math.inf:
-                return max(math.ceil(quota / queue.campaign.mean_output_bytes) - queue.load, 0)
-            return MAX_ASSIGNED_PER_STEP if may_run else 0
-        expected_bytes = sum(
-            [pool.holdings[group].expected_bytes for pool in self._workforce.pools.values()]
-        )
-        queue.output_bytes = math.ceil(queue.campaign.mean_output_bytes)
-        left_bytes = left.freeing if queue.frees_room or root.supplies else left.lasting
-        left_bytes = min(left_bytes, self._room_to_start(queue.campaign))
-        return max(math.ceil((left_bytes - expected_bytes) / queue.output_bytes), 0)
+        return self.gate.group_allowance(queue)
 
     def advance(self, room_of: Callable[[str], RoomLeft | None]) -> None:
-        waiting, self._room_of = self._queues.waiting, room_of
-        self._rooms.clear()
+        waiting = self._queues.waiting
+        self.gate.begin_step(room_of)
         if self._workers_seen != self._workforce.workers_joined:
             self._workers_seen = self._workforce.workers_joined
             self.place_outlasting()
         if not waiting:
             return
-        blocked = self.outputs_blocked
         self._allowance = MAX_ASSIGNED_PER_STEP
         # A task must not go to wait on a busy worker of one pool while another has a free slot.
         pools = self._workforce.pools.values()
@@ -109,8 +84,8 @@ class Dispatcher:
                 if not (pool.idle or pool.passed or (may_wait and pool.spare)):
                     continue
                 if len(waiting) > SHORTLIST:
-                    self._offer_to_crowd(pool, blocked, may_wait)
-                elif queues := self._startable(pool, blocked):
+                    self._offer_to_crowd(pool, may_wait)
+                elif queues := self._startable(pool):
                     rank_requests(queues, self._queues.requests)
                     self._offer(pool, queues, may_wait)
         if self._allowance <= 0:
@@ -132,12 +107,12 @@ class Dispatcher:
             self._serve(pool, queues, urgency, floor, ahead=True)
         return self._allowance < before
 
-    def _offer_to_crowd(self, pool: Pool, outputs_blocked: bool, may_wait: bool) -> None:
+    def _offer_to_crowd(self, pool: Pool, may_wait: bool) -> None:
         """A newcomer to the crowd is first seen at the next line-up."""
         crowd, context = self._crowds[pool.name], self._context
-        may_start = partial(self._may_start, pool, outputs_blocked)
+        may_start = partial(self._may_start, pool)
         if due := context.now >= crowd.due_at:
-            queues = [queue for queue in self._startable(pool, outputs_blocked) if queue.slots]
+            queues = [queue for queue in self._startable(pool) if queue.slots]
             rank_requests(queues, self._queues.requests)
             due_at = context.now + LINE_UP_S * len(self._queues.waiting)
             crowd.line_up(queues, urgency_in(pool, queues, context.catalog.site.groups), due_at)
@@ -157,29 +132,21 @@ class Dispatcher:
         plain = [queue for queue in queues if not _needs_a_free_slot(pool, queue)]
         if len(plain) in (0, len(queues)):
             return plain
-        now, blocked = self._context.now, self.outputs_blocked
+        now = self._context.now
         for queue in sorted(queues, key=urgency):
-            if queue in plain or not (queue.slots and self._may_start(pool, blocked, queue)):
+            if queue in plain or not (queue.slots and self._may_start(pool, queue)):
                 continue
             if any(worker.suits(queue, now) for worker in pool.spare):
                 return [other for other in plain if urgency(other) < urgency(queue)]
         return plain
 
-    def _startable(self, pool: Pool, outputs_blocked: bool) -> list[TaskQueue]:
+    def _startable(self, pool: Pool) -> list[TaskQueue]:
         waiting = self._queues.waiting.values()
-        return [queue for queue in waiting if self._may_start(pool, outputs_blocked, queue)]
+        return [queue for queue in waiting if self._may_start(pool, queue)]
 
-    def _may_start(self, pool: Pool, outputs_blocked: bool, queue: TaskQueue) -> bool:
-        return (
-            pool.name in queue.pools
-            and queue.id in self._queues.waiting
-            and queue.campaign.may_run
-            and self._workforce.may_add_attempt(queue)
-            and (queue.frees_room or not outputs_blocked)
-            and (queue.allowance is None or queue.allowance > 0)
-            and (not queue.only_probed or queue.breaker.probes > 0 or queue.breaker.invites)
-            and self.outputs_allowed(queue) > 0
-        )
+    def _may_start(self, pool: Pool, queue: TaskQueue) -> bool:
+        is_waiting = pool.name in queue.pools and queue.id in self._queues.waiting
+        return is_waiting and self.gate.allowance(queue) > 0
 
     def place_outlasting(self) -> None:
         """Give the tasks that have outlasted a worker to those that should stay longest."""
@@ -219,13 +186,9 @@ class Dispatcher:
         return run
 
     def may_place(self, queue: TaskQueue) -> bool:
-        return (
-            (queue.frees_room or not self.outputs_blocked)
-            and (queue.breaker.probes > 0 or not queue.breaker.tripped)
-            and self.outputs_allowed(queue) > 0
-            and queue.campaign.may_run
-            and self._workforce.may_add_attempt(queue)
-        )
+        """Return whether an attempt may go to a chosen worker, whichever host that is on."""
+        takes_any_host = queue.breaker.probes > 0 or not queue.breaker.tripped
+        return takes_any_host and self.gate.allowance(queue) > 0
 
     def _place_appeals(self, queue: TaskQueue) -> None:
         """Give the tasks that have failed only on failing hosts to hosts that may do better."""
@@ -293,7 +256,7 @@ class Dispatcher:
             free = sum([worker.slots - worker.load for worker in pool.idle])
             if not free or any(
                 worker.suits(queue, self._context.now) and worker.has(queue.needs, worker.taken)
-                for queue in self._startable(pool, self.outputs_blocked)
+                for queue in self._startable(pool)
                 for worker in pool.idle
             ):
                 continue
@@ -309,7 +272,7 @@ class Dispatcher:
 
     def _make_way(self, pool: Pool) -> None:
         """Take back the attempts that would get the next slots ahead of a group that has none."""
-        startable, now = self._startable(pool, self.outputs_blocked), self._context.now
+        startable, now = self._startable(pool), self._context.now
         lacking = {
             queue.parties[0]: queue
             for queue in startable
@@ -377,13 +340,10 @@ class Dispatcher:
                 most = int(worker.has(queue.needs, worker.taken))
                 if not most and turn + 1 < len(queues):
                     kept_s = min(kept_s, worker.free_in_s(queue.needs, self._context.now))
-            if probing := breaker.tripped and worker.host.name not in breaker.spared:
-                most = min(most, int(breaker.admits(worker.host.name)))
-            most = min(most, max(queue.max_running - queue.load, 0), self.outputs_allowed(queue))
+            probing = breaker.tripped and worker.host.name not in breaker.spared
+            most = most and min(most, self.gate.allowance(queue, worker.host.name))
             if shared:
                 most = min(most, -(-count // TURNS_PER_WORKER))
-            if queue.allowance is not None:
-                most = min(most, max(queue.allowance, 0))
             if most and probing and not (queue.again and queue.again[0][0] in queue.least_s):
                 queue.probe_first(breaker.failed, breaker.scout)
             elif most and queue.again:
@@ -400,8 +360,6 @@ class Dispatcher:
                 if kept_s < math.inf:
                     worker.fill_gap([one.attempt for one in given], self._context.now)
                 durable_first |= queue.find_inputs is not None
-                if queue.allowance is not None:
-                    queue.allowance -= len(given)
                 if probing:
                     breaker.note_probes(worker.host.name, len(given))
                 if worker.payloads.get(queue.id) != given[0].revision:

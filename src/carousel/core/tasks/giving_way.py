@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from itertools import islice
 
 from carousel.core.context import Context
-from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
+from carousel.core.tasks.attempts import NOT_STARTED, Run, StartLimit, TaskQueue
 from carousel.core.tasks.dispatch import Dispatcher
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.workforce import Workforce
@@ -16,6 +16,9 @@ from carousel.core.tasks.workforce import Workforce
 LOOK_EVERY_S = 5.0
 # A campaign that finds no room itself may take one slot after so many times its patience.
 TRIAL_FACTOR = 20
+
+# Under the other limits, attempts that wait on a busy worker can still use a slot.
+_LASTING = {StartLimit.PHASE, StartLimit.DESTINATION, StartLimit.NODES, StartLimit.GROUP}
 
 
 class GivingWay:
@@ -66,10 +69,8 @@ class GivingWay:
                 del self._going[queue]
 
     def _can_use_slots(self, queue: TaskQueue) -> bool:
-        if not (queue.slots and queue.campaign.may_run and self._dispatcher.outputs_allowed(queue)):
-            return False
-        held = queue.campaign.root in self._context.backed_up
-        return not held and (queue.frees_room or not self._dispatcher.outputs_blocked)
+        closed_by = self._dispatcher.gate.closed_by(queue)
+        return bool(queue.slots) and _LASTING.isdisjoint(closed_by)
 
     def _granted(self, queue: TaskQueue, runs: list[Run]) -> list[Run]:
         """Two campaigns that find no room would otherwise throw each other's work away for ever."""
@@ -100,7 +101,7 @@ class GivingWay:
         """A task waits for a slot in its queue, or as an attempt on a busy worker."""
         runs = (run for runs in other.runs.values() for run in runs)
         waiting = Counter(run.worker for run in runs if run.started == NOT_STARTED)
-        wanted = other.startable_tasks() + waiting.total()
+        wanted = self._dispatcher.gate.startable(other) + waiting.total()
         if not wanted:
             return []
         useful = (

@@ -230,7 +230,7 @@ class UsualFailures:
         queue, now, durations = wait.queue, self._context.now, self._context.durations
         if queue.open_tasks <= len(wait.runs) + len(queue.parked) and not queue.forming:
             return False
-        may_start = queue.slots and (queue.startable_tasks() or queue.resting)
+        may_start = queue.slots and (self._dispatcher.gate.startable(queue) or queue.resting)
         if may_start or queue.campaign.facts.paused or self._is_fed(queue):
             wait.busy_at = now
         due_at = min(wait.busy_at + durations.stall_s, wait.sampled_at + durations.further_task_s)

@@ -93,8 +93,8 @@ class Workforce:
         """Say whether some `max_running` still depends on the workers that are not back."""
         return self._inherited_a_limit and self._context.now < self._grace_ends_at()
 
-    def may_add_attempt(self, queue: TaskQueue) -> bool:
-        """Say whether a further attempt is sure to be within `max_running`, and no second lease.
+    def knows_attempts_of(self, queue: TaskQueue) -> bool:
+        """Say whether no unknown attempt could break `max_running`, or hold a second lease.
 
         A new leader knows that only once the grace is over. For `max_running` it will do that as
         many workers are back as there were, though that count may have been a moment old.
@@ -107,7 +107,7 @@ class Workforce:
                 context.wake(until)
                 return False
             self._inherited.remove(queue.id)
-        return queue.load < queue.max_running
+        return True
 
     def hello(self, peer: Peer, hello: WorkerHello) -> None:
         context, worker = self._context, self._by_name.get(hello.worker)

@@ -7,7 +7,7 @@ from functools import cache, partial
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.parts import Parts
-from carousel.core.tasks.attempts import Pool, TaskQueue, Worker
+from carousel.core.tasks.attempts import Pool, StartLimit, TaskQueue, Worker
 from carousel.core.views.groups import CAMPAIGNS_PER_COUNT_S
 from carousel.protocol.worker import Resources
 
@@ -24,11 +24,9 @@ class WantedSlots:
         """Return the counts. The arguments have each campaign's bytes in the buffer."""
         now, pools = self._context.now, self._of.workforce.pools
         if now >= self._until:
-            queues, blocked = self._counted(claimed), self._of.dispatcher.outputs_blocked
+            queues = self._counted(claimed)
             waiting = Counter[tuple[frozenset[str], Resources]]()
             for number, queue in queues.items():
-                if blocked and not queue.frees_room:
-                    continue
                 coming_bytes = claimed.get(number, 0) - staged.get(number, 0)
                 waiting[queue.pools, queue.needs] += self._waiting_tasks(queue, coming_bytes)
             self._slots = {name: _wanted(pool, waiting) for name, pool in pools.items()}
@@ -43,13 +41,16 @@ class WantedSlots:
 
     def _waiting_tasks(self, queue: TaskQueue, coming_bytes: int) -> int:
         """Count the tasks that would start if they had slots, now or when their files arrive."""
-        dispatcher, unstarted = self._of.dispatcher, queue.open_tasks - len(queue.runs)
+        gate, unstarted = self._of.dispatcher.gate, queue.open_tasks - len(queue.runs)
+        closed_by = gate.closed_by(queue)
+        if StartLimit.NODES in closed_by or StartLimit.GROUP in closed_by:
+            return 0
         returns = _returns_with_a_worker(queue) and not (queue.live and unstarted)
         if returns or self._starts_with_a_worker(queue):
-            return min(dispatcher.outputs_allowed(queue), 1)
-        if not (queue.campaign.may_run and dispatcher.outputs_allowed(queue)):
+            return 1
+        if StartLimit.PHASE in closed_by:
             return 0
-        tasks = queue.startable_tasks()
+        tasks = gate.startable(queue)
         if coming_bytes and not queue.only_probed:
             tasks += math.ceil(coming_bytes / max(queue.task_bytes, 1))
         if run_s := queue.mean_run_s():

@@ -17,7 +17,7 @@ from carousel.core.peers.node import LiveNode
 from carousel.core.peers.shortage import shortage, ways_around
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.orders import Lack
-from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
+from carousel.core.tasks.attempts import NOT_STARTED, Run, StartLimit, TaskQueue
 from carousel.core.tasks.blame import BREAKER_TASKS, QUICK_PROBES
 from carousel.core.views import rivals, room, steps, waits
 from carousel.core.views.behind import MAX_BLOCKERS, Behind, Reason, claims_of, listed
@@ -320,7 +320,7 @@ def _by_workers(context: Context, of: Observed, queue: TaskQueue) -> Why | None:
         pools, commands = sorted(queue.pools), undo + _ways_to_slots(queue)
         return Why(limit="slots", message=message, blockers=pools, commands=commands, blocked=True)
     waiting = queue.id in of.queues.waiting
-    if waiting and of.dispatcher.outputs_blocked and not queue.frees_room:
+    if waiting and StartLimit.NODES in of.dispatcher.gate.closed_by(queue):
         message = f"{shortage(context)}, so no task is started"
         if any(node.output_full for node in context.nodes):
             return _outputs_full(context, message)
