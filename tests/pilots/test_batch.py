@@ -59,6 +59,24 @@ def test_pilots_come_with_the_work_outlive_their_factory_and_go_with_the_work(
     assert len({path.read_text() for path in tmp_path.glob("out/*/job")}) == 2
 
 
+def test_pilots_come_despite_a_limit_a_suspension_and_an_empty_environment(
+    carousel, tmp_path, monkeypatch
+):
+    script = f"until [ -e {tmp_path}/go ]; do sleep 0.1; done; echo done > {{output}}/x"
+    carousel("submit", carousel.campaign("strict", ["{script}", script], {"datasets": ["raw"]}))
+    monkeypatch.setenv("SBATCH_EXPORT", "NONE")
+    with factory(carousel, log := tmp_path / "log", "--slots", 1, "--", "--cpus-per-task=1"):
+        until(lambda: carousel.client.campaign("strict").running == 3)
+        assert "asking for fewer than 3 pilots" in log.read_text()
+        job = output_of("squeue", "--noheader", "--array", "--format=%i").split()[0]
+        output_of("scontrol", "suspend", job)
+        until(lambda: "keeps 1 pilot waiting: SUSPENDED" in log.read_text())
+        output_of("scontrol", "resume", job)
+        (tmp_path / "go").touch()
+        carousel("wait", "strict")
+        until(lambda: not jobs())
+
+
 def test_the_log_says_why_pilots_die_or_are_refused(carousel, tmp_path):
     carousel("submit", carousel.campaign("later", ["true"], {"datasets": ["raw"]}))
     (script := tmp_path / "bad.sbatch").write_text("#!/bin/sh\necho no module named reco; exit 1")

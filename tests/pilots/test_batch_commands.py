@@ -1,5 +1,7 @@
 """What the batch system's commands are told, and what is made of their answers."""
 
+import subprocess
+
 import pytest
 
 from carousel.errors import BadInput, Unavailable
@@ -42,6 +44,34 @@ def test_pilots_are_listed_and_withdrawn_where_they_are_submitted(recipe, option
     slurm.withdraw(["7_1"])
     for name in ("squeue", "scancel"):
         assert "--clusters=gpu" in (made.logs / f"{name}.told").read_text().splitlines()[0]
+
+
+def test_a_script_finds_the_command_with_no_inherited_environment(recipe, tmp_path):
+    made = recipe(answer="7", script="#!/bin/sh\n# a note\n\n#SBATCH -N1\ncarousel\n")
+    made.carousel.write_text("#!/bin/sh\necho found")
+    made.carousel.chmod(0o755)
+    Slurm(made).submit(1)
+    submitted = tmp_path / "submitted.sbatch"
+    assert subprocess.check_output(["/bin/sh", submitted], env={}) == b"found\n"
+    assert submitted.read_text().splitlines()[3] == "#SBATCH -N1"  # sbatch stops at a command
+
+
+@pytest.mark.parametrize(
+    ("kind", "line", "state", "reason"),
+    [
+        (Slurm, "7_1 RUNNING 8 None", "running", "None"),
+        (Slurm, "7_1 SUSPENDED 8 None", "stalled", "SUSPENDED"),
+        (Slurm, "7_1 COMPLETING 8 None", "changing", "COMPLETING"),
+        (Slurm, "7_1 OF_A_LATER_RELEASE 8 None", "stalled", "OF_A_LATER_RELEASE"),
+        (Slurm, "7_1 PENDING 8 launch failed requeued held", "broken", "launch failed"),
+        (HTCondor, "7.1 7 8 undefined undefined", "stalled", "suspended"),
+        (HTCondor, "7.1 5 8 16 Spooling input data files", "queued", "Spooling"),
+        (HTCondor, "7.1 5 8 13 Transfer failed", "broken", "Transfer failed"),
+    ],
+)
+def test_only_a_job_that_runs_is_called_running(recipe, kind, line, state, reason):
+    (pilot,) = kind(recipe(answer=line)).pilots()
+    assert pilot.state == state and pilot.reason.startswith(reason)
 
 
 @pytest.mark.parametrize("names", ["all", "cpu,gpu"])

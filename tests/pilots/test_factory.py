@@ -6,7 +6,7 @@ import pytest
 
 from carousel.errors import Unavailable
 from carousel.pilots.batch import Pilot
-from carousel.pilots.factory import FIRST_WINDOW, Factory
+from carousel.pilots.factory import CHANGING_S, FIRST_WINDOW, Factory
 from carousel.protocol.status import PoolStatus
 
 EVERY_S, IDLE_S, CORES = 30, 600, 8
@@ -17,7 +17,7 @@ class Farm:
         self.jobs, self.ids, self.started = {}, count(1), {}
         self.now = self.submitted = self.others = 0
         self.room, self.life_s, self.joins, self.answers = 10_000, float("inf"), True, True
-        self.has_files = True
+        self.has_files, self.limit, self.refused = True, float("inf"), 0
         self.restart(most)
 
     def restart(self, most=1_000):
@@ -27,6 +27,9 @@ class Farm:
         return [Pilot(job, state, CORES) for job, state in self.jobs.items()]
 
     def submit(self, number):
+        if len(self.jobs) + number > self.limit:
+            self.refused += 1
+            raise Unavailable("over the limit on submitted jobs")
         new = {str(next(self.ids)): "queued" for _ in range(number)}
         self.jobs |= new
         self.submitted += number
@@ -45,7 +48,8 @@ class Farm:
                     self.jobs[job], self.started[job] = "running", self.now
                 if job in self.started and self.now - self.started[job] >= self.life_s:
                     del self.jobs[job], self.started[job]
-            slots = self.others + CORES * len(self.started) * self.joins
+            running = sum(self.jobs[job] == "running" for job in self.started)
+            slots = self.others + CORES * running * self.joins
             busy = min(slots, wanted) * self.has_files
             counts = {"slots": slots, "busy": busy, "wanted_slots": wanted}
             pool = PoolStatus(name="grid", workers=0, quarantined=[], drained=[], **counts)
@@ -114,6 +118,32 @@ def test_a_pilot_that_the_batch_system_holds_for_a_fault_is_replaced_after_a_pau
     assert not farm.jobs
     farm.run(120, wanted=8)
     assert farm.jobs == {"2": "running"}
+
+
+def test_a_limit_on_submitted_jobs_is_filled_and_then_seldom_tried():
+    farm = Farm()
+    farm.limit = 37
+    farm.run(600, wanted=8_000)
+    assert len(farm.started) == 37
+    farm.run(86_400, wanted=8_000)
+    assert farm.refused < 70
+    farm.limit = float("inf")
+    farm.run(3_600, wanted=8_000)
+    assert len(farm.started) == 1_000
+
+
+@pytest.mark.parametrize(("state", "wait_s"), [("stalled", 0), ("changing", CHANGING_S)])
+def test_a_pilot_that_gives_no_slots_counts_only_towards_the_most(caplog, state, wait_s):
+    farm = Farm(most=2)
+    farm.run(2 * EVERY_S, wanted=8)
+    farm.jobs["1"] = state
+    farm.run(wait_s, wanted=8)
+    assert farm.submitted == 1
+    farm.run(2 * EVERY_S, wanted=8)
+    assert farm.jobs == {"1": state, "2": "running"}
+    farm.jobs["2"] = state
+    farm.run(3_600, wanted=8)
+    assert farm.submitted == 2 and "died young" not in caplog.text
 
 
 def test_pilots_that_leave_while_tape_is_slow_have_not_died():

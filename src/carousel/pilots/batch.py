@@ -2,6 +2,7 @@
 
 import os
 import re
+import shlex
 import subprocess
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -16,12 +17,31 @@ LOG = "carousel.{}.err"  # as worker.sub names it
 _NOT_PASSED_ON = "SQUEUE_", "SCANCEL_", "CUDA_VISIBLE_DEVICES", "SLURM_MEM_PER_"
 _CLUSTERS = re.compile(r"""(?:^|\s)(?:-M\s*|--clusters?[=\s]\s*)["']?([^\s"']+)""")
 _MEMORY_LINE = re.compile(rb"^#SBATCH\s+--mem(-per-[cg]pu)?[= ]\S+\s*?$", re.MULTILINE)
+_BEFORE_FIRST_COMMAND = re.compile(rb"#!.*\b(?:ba|da|k|z)?sh\b.*\n(?:[ \t]*(?:#.*)?\n)*")
+
+# `changing`: the batch system is starting or ending it.
+# `stalled`: it gives no slots, and may do so again. A state that is not listed below is this.
+# `broken`: the batch system has put it on hold for a fault, and will not try again.
+State = Literal["queued", "running", "changing", "stalled", "broken"]
+_SLURM_STATES: dict[str, State] = {
+    "PENDING": "queued",
+    "REQUEUED": "queued",
+    "REQUEUE_FED": "queued",
+    "RUNNING": "running",
+    "CONFIGURING": "changing",
+    "RESIZING": "changing",
+    "SIGNALING": "changing",
+    "COMPLETING": "changing",
+    "STAGE_OUT": "changing",
+}
+_CONDOR_STATES: dict[str, State] = {"1": "queued", "2": "running", "5": "broken", "6": "changing"}
+_CONDOR_SUSPENDED = "7"
+_CONDOR_SOUND_HOLDS = "1", "15", "16"  # by a person, on submission, and while inputs are spooled
 
 
 class Pilot(NamedTuple):
     id: str
-    # `broken`: the batch system has put it on hold for a fault, and will not try again.
-    state: Literal["queued", "running", "broken"]
+    state: State
     cores: int
     reason: str = ""
 
@@ -104,25 +124,33 @@ class Slurm:
         ours = f"--name={self.recipe.name}", f"--user={os.getuid()}", *self._where
         form = "--noheader", "--array", "--format=%i %T %C %r"
         listing, found = self.recipe.run("squeue", "--all", *ours, *form), []
-        for job, state, cores, reason in _rows(listing, r"([A-Z_]+) (\d+)"):
-            pilot = Pilot(job, "queued" if state == "PENDING" else "running", int(cores), reason)
-            found.append(pilot._replace(state="broken") if "requeued held" in reason else pilot)
+        for job, word, cores, reason in _rows(listing, r"([A-Z_]+) (\d+)"):
+            state = "broken" if "requeued held" in reason else _SLURM_STATES.get(word, "stalled")
+            why = word if state in ("changing", "stalled") else reason
+            found.append(Pilot(job, state, int(cores), why))
         return found
 
     def submit(self, count: int) -> list[str]:
         it = self.recipe
         own = f"--job-name={it.name}", f"--array=1-{count}", f"--output={LOG.format('%A_%a')}"
-        script = it.script
-        if any(re.match(r"--mem(-per-|=|$)", word) for word in it.submit_options):
-            # sbatch refuses two ways to ask for memory, even if one is only the script's.
-            script = it.logs / "submitted.sbatch"
-            script.write_bytes(_MEMORY_LINE.sub(b"", it.script.read_bytes()))
+        (script := it.logs / "submitted.sbatch").write_bytes(self._script())
         job = script, it.bundle, "--pool", it.pool, *it.worker_options
         answer = it.run("sbatch", *it.submit_options, "--parsable", *own, *job)
         array = answer.strip().rpartition("\n")[2].partition(";")[0]
         if not array.isdigit():
             raise Unavailable(f"sbatch named no job: {answer.strip()}")
         return [f"{array}_{number}" for number in range(1, count + 1)]
+
+    def _script(self) -> bytes:
+        """Return the script with `carousel` on its PATH: a job may inherit no environment."""
+        text = self.recipe.script.read_bytes()
+        if any(re.match(r"--mem(-per-|=|$)", word) for word in self.recipe.submit_options):
+            # sbatch refuses two ways to ask for memory, even if one is only the script's.
+            text = _MEMORY_LINE.sub(b"", text)
+        if head := _BEFORE_FIRST_COMMAND.match(text):
+            setting = f'export PATH={shlex.quote(str(self.recipe.carousel.parent))}:"$PATH"; '
+            text = head[0] + os.fsencode(setting) + text[head.end() :]
+        return text
 
     def withdraw(self, ids: Sequence[str]) -> None:
         self.recipe.run("scancel", "--state=PENDING", *self._where, *ids)
@@ -137,15 +165,19 @@ class HTCondor:
         return f'JobBatchName == "{self.recipe.name}"'
 
     def pilots(self) -> list[Pilot]:
-        # A status of 1 is idle, 3 removed, 4 completed and 5 held. A person's hold has the code 1.
+        # A status of 1 is idle, 3 removed, 4 completed, 5 held, and 6 sending its output.
         live = f"{self._ours} && JobStatus != 3 && JobStatus != 4"
         columns = "JobStatus", "RequestCpus", "HoldReasonCode", "HoldReason"
         listing, found = self.recipe.run("condor_q", "-constraint", live, "-af:j", *columns), []
         for job, status, cores, code, reason in _rows(listing, r"(\d) (\S+) (\S+)"):
-            pilot = Pilot(job, "running", int(cores) if cores.isdigit() else 1)
-            if status == "5":
-                pilot = pilot._replace(state="queued" if code == "1" else "broken", reason=reason)
-            found.append(pilot._replace(state="queued") if status == "1" else pilot)
+            state = _CONDOR_STATES.get(status, "stalled")
+            if state == "broken":
+                state = "queued" if code in _CONDOR_SOUND_HOLDS else state
+            elif state in ("changing", "stalled"):
+                reason = "suspended" if status == _CONDOR_SUSPENDED else f"JobStatus {status}"
+            else:
+                reason = ""
+            found.append(Pilot(job, state, int(cores) if cores.isdigit() else 1, reason))
         return found
 
     def submit(self, count: int) -> list[str]:

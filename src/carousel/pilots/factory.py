@@ -17,6 +17,7 @@ from carousel.protocol.status import PoolStatus
 from carousel.units import count, duration
 
 YOUNG_S = 300  # a pilot that has run for so long, in a pool that has run tasks, is proven
+CHANGING_S = 600  # a pilot that takes longer to start or to end is stalled
 FIRST_WINDOW = 100  # pilots that may be unproven at a time
 MAX_PER_CALL = 500  # Slurm's arrays have 1,000 jobs at most by default
 PAUSES = Backoff(60, 1_800)
@@ -38,12 +39,14 @@ class Factory:
         self._slots, self._log_end = slots, log_end
         self._cores: int | None = None  # of the latest pilot
         self._unproven: dict[str, float] = {}  # by id: since when it has run
+        self._changing: dict[str, float] = {}  # by id: since when
         self._window = FIRST_WINDOW
+        self._per_call = MAX_PER_CALL  # fewer after a refusal
         self._pause_s, self._paused_until = 0.0, -math.inf
         self._busy_at = -math.inf  # when the pool last ran a task
         self._starved_at = -math.inf  # when it last had slots with nothing to do
         self._surplus_since = math.inf
-        self._reasons: set[str] = set()  # for which pilots were queued at the last look
+        self._reasons: set[str] = set()  # for which pilots gave no slots at the last look
 
     def step(self, now: float, pool: PoolStatus) -> None:
         """Look at the batch system's queue, and bring it in step with the pool."""
@@ -64,7 +67,7 @@ class Factory:
 
     def _pilots(self, now: float, pool: PoolStatus) -> list[Pilot]:
         """List the sound pilots, the oldest first, and take note of those that have died."""
-        listed = sorted(self._batch.pilots(), key=_age)
+        listed = self._settled(now, sorted(self._batch.pilots(), key=_age))
         broken = {pilot.id: pilot.reason for pilot in listed if pilot.state == "broken"}
         sound = {pilot.id: pilot for pilot in listed if pilot.id not in broken}
         self._tell_reasons(listed)
@@ -82,6 +85,8 @@ class Factory:
                     dead.setdefault(job, "")
             elif sound[job].state == "queued":
                 self._unproven[job] = math.inf
+            elif sound[job].state == "stalled":  # it would keep its replacement out of the window
+                del self._unproven[job]
             elif now - since >= YOUNG_S and self._busy_at >= since:
                 del self._unproven[job]
                 self._window = min(2 * self._window, max(self._most, FIRST_WINDOW))
@@ -97,9 +102,20 @@ class Factory:
             self._withdraw(list(broken)[:MAX_PER_CALL])
         return list(sound.values())
 
+    def _settled(self, now: float, pilots: list[Pilot]) -> list[Pilot]:
+        """Count a changing pilot as running at first, and then as stalled."""
+        changing = (pilot.id for pilot in pilots if pilot.state == "changing")
+        self._changing = since = {job: self._changing.get(job, now) for job in changing}
+        return [
+            pilot._replace(state="running" if now - since[pilot.id] < CHANGING_S else "stalled")
+            if pilot.id in since
+            else pilot
+            for pilot in pilots
+        ]
+
     def _tell_reasons(self, pilots: list[Pilot]) -> None:
         """Log each new reason for which pilots wait. Some never pass, such as a limit on time."""
-        reasons = Counter(pilot.reason for pilot in pilots if pilot.state == "queued")
+        reasons = Counter(pilot.reason for pilot in pilots if pilot.state in ("queued", "stalled"))
         for reason in sorted(reasons.keys() - self._reasons - IN_TURN):
             log.warning(
                 "the batch system keeps %s waiting: %s", count(reasons[reason], "pilot"), reason
@@ -116,13 +132,18 @@ class Factory:
         return math.ceil((pool.wanted_slots - supply) / (self._slots or self._cores or 1))
 
     def _submit(self, now: float, pilots: list[Pilot], pool: PoolStatus, wanted: int) -> None:
-        room = min(self._most - len(pilots), self._window - len(self._unproven), MAX_PER_CALL)
+        room = min(self._most - len(pilots), self._window - len(self._unproven), self._per_call)
         if (number := min(wanted, room)) <= 0 or now < self._paused_until:
             return
         try:
             self._unproven |= dict.fromkeys(self._batch.submit(number), math.inf)
         except Unavailable as refusal:
-            return self._back_off(now, str(refusal))
+            if number == 1:
+                return self._back_off(now, str(refusal))
+            # The site may limit our jobs. The next look shows whether these were taken after all.
+            self._per_call = number // 2
+            return log.warning("asking for fewer than %d pilots at once: %s", number, refusal)
+        self._per_call = min(max(self._per_call, 2 * number), MAX_PER_CALL)
         log.info(
             "submitted %s, beside %d: pool %s has %d of the %s that it wants",
             *(count(number, "pilot"), len(pilots), pool.name, pool.slots),

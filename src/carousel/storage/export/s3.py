@@ -1,6 +1,8 @@
 """S3, through botocore, which unlike obstore can abort an upload that another process began."""
 
+import base64
 import contextlib
+import hashlib
 import os
 import re
 import threading
@@ -30,7 +32,7 @@ THROTTLE, THROTTLED_TRIES = Backoff(0.05, 1), 9
 # Without the right to list a bucket, S3 answers 403 for a key that it lacks.
 _ABSENT = (403, 404)
 _DENIED = ("AccessDenied", "403")  # the latter if the answer has no body
-_BAD_REQUEST, TAKEN = 400, 412
+_BAD_REQUEST, TAKEN, _NOT_IMPLEMENTED = 400, 412, 501
 _THROTTLED = (429, 503)
 _BAD_NAME = ("KeyTooLongError", "XMinioInvalidObjectName", "XMinioObjectExistsAsDirectory")
 _QUERY = re.compile(r'\?[^\s"]+')  # that of a signed URL is a credential
@@ -45,6 +47,14 @@ _CONFIG = Config(
     response_checksum_validation="when_required",
     s3={"payload_signing_enabled": False},
 )
+
+
+class _LacksFeature(Unavailable):
+    """The store does not implement the call, or one of its headers."""
+
+
+class _InvalidRequest(Unavailable):
+    """It is AWS's answer to an upload with no checksum, in a bucket with a default retention."""
 
 
 def store(url: str) -> "S3":
@@ -67,6 +77,8 @@ class S3:
         parts, self._client = urlsplit(url), client
         self._bucket, self._prefix = parts.netloc, unquote(parts.path).strip("/")
         self._turns = threading.Semaphore(PARTS_AT_ONCE)
+        self._takes_conditions: dict[str, bool] = {}  # by call, as its first answer showed
+        self._needs_md5 = False
         client.meta.events.register_first("needs-retry.s3", _pause_if_throttled)
 
     def size(self, path: str) -> int | None:
@@ -79,7 +91,7 @@ class S3:
         return None if found is None else _pieces(found["Body"])
 
     def put(self, path: str, data: bytes) -> bool:
-        return self._call("put_object", path, (TAKEN,), Body=data, IfNoneMatch="*") is not None
+        return self._create("put_object", path, Body=data)
 
     def upload(self, write: Write, part_bytes: int, is_free: Callable[[], bool]) -> bool:
         path = write.draft.path
@@ -89,7 +101,7 @@ class S3:
 
         def send(number: int, data: bytes) -> dict[str, Any]:
             try:
-                sent = self._call("upload_part", path, **upload, PartNumber=number, Body=data)
+                sent = self._send("upload_part", path, **upload, PartNumber=number, Body=data)
             finally:
                 self._turns.release()
             return {"PartNumber": number, "ETag": sent["ETag"]}
@@ -113,13 +125,42 @@ class S3:
 
     def _complete(self, path: str, upload_id: str, parts: list[dict[str, Any]]) -> bool:
         whole: dict[str, Any] = {"MultipartUpload": {"Parts": parts}, "UploadId": upload_id}
-        done = self._call("complete_multipart_upload", path, (TAKEN,), IfNoneMatch="*", **whole)
-        return done is not None
+        return self._create("complete_multipart_upload", path, **whole)
+
+    def _create(self, name: str, path: str, **more: Any) -> bool:
+        """Make an object, unless the store refuses because it has one.
+
+        A store that refuses the condition gets none, so the probe finds that it guards nothing.
+        One that has taken the condition always gets it, since callers then rely on it.
+        """
+        if self._takes_conditions.get(name, True):
+            try:
+                made = self._send(name, path, (TAKEN,), IfNoneMatch="*", **more)
+            except _LacksFeature:
+                if self._takes_conditions.setdefault(name, False):
+                    raise
+            else:
+                self._takes_conditions[name] = True
+                return made is not None
+        self._send(name, path, **more)
+        return True
+
+    def _send(self, name: str, path: str, expected: tuple[int, ...] = (), **more: Any) -> Any:
+        """Make a call. Its body gets an MD5 only at a store that has needed one, to save time."""
+        if "Body" not in more:
+            return self._call(name, path, expected, **more)
+        if not self._needs_md5:
+            with contextlib.suppress(_InvalidRequest):
+                return self._call(name, path, expected, **more)
+        md5 = base64.b64encode(hashlib.md5(more["Body"], usedforsecurity=False).digest())
+        answer = self._call(name, path, expected, ContentMD5=md5.decode(), **more)
+        self._needs_md5 = True
+        return answer
 
     def guards_uploads(self, path: str) -> bool:
         upload_id = self._call("create_multipart_upload", path)["UploadId"]
         try:
-            sent = self._call("upload_part", path, UploadId=upload_id, PartNumber=1, Body=b"probe")
+            sent = self._send("upload_part", path, UploadId=upload_id, PartNumber=1, Body=b"probe")
             return not self._complete(path, upload_id, [{"PartNumber": 1, "ETag": sent["ETag"]}])
         finally:
             self.abort(path, upload_id)
@@ -172,10 +213,18 @@ class S3:
                     return None
                 told = error.response.get("Error", {})
                 cause = f"{status} {told.get('Code', '')} to {error.operation_name}"
-                kind: type[Exception] = BadName if told.get("Code") in _BAD_NAME else Unavailable
-                if told.get("Code") in _DENIED:
-                    kind = Denied if name == "get_object" else PathClosed
+                kind = _kind_of(name, status, told.get("Code", ""))
                 raise kind(f"the store answers {cause} of {path}: {told.get('Message')}") from None
+
+
+def _kind_of(call: str, status: int, code: str) -> type[Exception]:
+    if code in _DENIED:
+        return Denied if call == "get_object" else PathClosed
+    if code in _BAD_NAME:
+        return BadName
+    if status == _NOT_IMPLEMENTED or code == "NotImplemented":
+        return _LacksFeature
+    return _InvalidRequest if code == "InvalidRequest" else Unavailable
 
 
 def _pause_if_throttled(response: Any, attempts: int, **_: object) -> float | None:
