@@ -30,7 +30,7 @@ lint: $(VENV)/installed-dev
 # Without etcd the demo runs one coordinator, so a failure here is reported and is not fatal.
 etcd: $(VENV)/bin/pip
 	@command -v etcd >/dev/null || scripts/unpack-etcd $(VENV)/bin \
-		|| echo "etcd could not be fetched: install etcd 3.4 for more than one coordinator"
+		|| echo "etcd could not be fetched: install etcd 3.5.6 or later for more than one coordinator"
 
 $(VENV)/bin/pip:
 	scripts/make-venv $(PYTHON) $(VENV)

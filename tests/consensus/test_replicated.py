@@ -50,6 +50,26 @@ async def test_a_deposed_leader_cannot_append(tmp_path: Path, monkeypatch, fence
         assert (await store.view()).head.sequence == sequence + (not fenced)
 
 
+async def test_a_stale_read_confirms_no_deposed_leader(tmp_path: Path, monkeypatch) -> None:
+    """etcd can give one after a pause. The leader would then vouch for a witness's empty disk."""
+    monkeypatch.setattr(ReplicatedTerm, "_beat", lambda term, last: term.lost())
+    real, first_replies = Gateway.txn, {}
+
+    async def stale(gateway, compare, success, *more, **options):
+        reply = await real(gateway, compare, success, *more, **options)
+        only_reads = all("request_range" in it for it in success)
+        return first_replies.setdefault((gateway, repr(success)), reply) if only_reads else reply
+
+    async with started(tmp_path) as cluster:
+        term = (leader := await cluster.leader()).term
+        with monkeypatch.context() as patch:
+            patch.setattr(Gateway, "txn", stale)
+            await term._confirm()
+            await depose(leader)
+            with pytest.raises(Unavailable, match="another coordinator leads"):
+                await term._confirm()
+
+
 async def test_large_entries_are_read_in_replies_of_4_mib(tmp_path: Path, monkeypatch) -> None:
     """Before 3.4.17, etcd's gateway passes on no more than that."""
     real = Gateway.txn

@@ -1,6 +1,7 @@
-"""etcd's versions. One program plays them all here; `bench.consensus upgrade` takes real ones."""
+"""etcd's versions. One program plays them all, but for the tests that find a real `etcd-3.4`."""
 
 import os
+import shutil
 import signal
 from pathlib import Path
 
@@ -53,6 +54,35 @@ async def test_a_version_that_is_not_known_to_work_is_refused(tmp_path, install,
             open_log(cluster.site, "c1", cluster.site.data("c1"))
 
 
+@pytest.mark.parametrize("version", ["3.4.7", "3.5.0", "3.5.2", "3.5.5"])
+async def test_a_release_that_loses_commits_is_refused(tmp_path, install, version) -> None:
+    install(version)
+    async with rig(tmp_path) as cluster:
+        with pytest.raises(VersionMismatch, match=f"etcd {version}, which can lose commits"):
+            open_log(cluster.site, "c1", cluster.site.data("c1"))
+
+
+def test_the_releases_after_those_are_not() -> None:
+    assert not any(map(versions.flaw, ["3.4.8", "3.4.16", "3.5.6", "3.5.16", "3.6.0"]))
+
+
+@pytest.mark.skipif(not shutil.which("etcd-3.4"), reason="etcd-3.4 is not installed")
+@pytest.mark.parametrize("at_once", [False, True], ids=["in turn", "all killed"])
+async def test_a_log_passes_from_a_real_3_4_to_ours_and_back(tmp_path, monkeypatch, at_once):
+    old = Path(shutil.which("etcd-3.4"))
+    monkeypatch.setattr(member, "find_etcd", lambda: old)
+    async with started(tmp_path) as cluster:
+        for program in find_etcd(), old:
+            await cluster.write(20)
+            monkeypatch.setattr(member, "find_etcd", lambda program=program: program)
+            names = cluster.coordinators
+            for group in [names] if at_once else [[name] for name in names]:
+                await cluster.kill(*group)
+                cluster.start(*group)
+                await cluster.settled()
+            assert (await cluster.write(1)).catalog == cluster.acknowledged
+
+
 async def test_an_upgrade_under_a_running_coordinator_is_checked_too(tmp_path, install) -> None:
     async with started(tmp_path) as cluster:
         real = member.find_etcd
@@ -68,7 +98,7 @@ async def test_one_that_skips_a_version_waits_and_harms_no_other(
     tmp_path: Path, install, monkeypatch, told_by: str
 ) -> None:
     """Beside a 3.6 member, those of 3.4 die again and again."""
-    install("3.4.0")
+    install("3.4.23")
     running = "3.4.0"
     members_say(monkeypatch, lambda: {"member": running, "cluster": running})
     async with started(tmp_path) as cluster:
@@ -92,7 +122,7 @@ async def test_one_that_skips_a_version_waits_and_harms_no_other(
 async def test_versions_too_far_apart_form_no_cluster(tmp_path: Path, install, monkeypatch) -> None:
     """The one in the middle suits both of the others."""
     async with rig(tmp_path) as cluster:
-        for name, version in (("c1", "3.5.0"), ("c2", "3.4.0"), ("c3", "3.6.0")):
+        for name, version in (("c1", "3.5.16"), ("c2", "3.4.23"), ("c3", "3.6.0")):
             monkeypatch.setattr(member.Process, "find_again", lambda _: None)
             install(version)
             cluster.start(name)

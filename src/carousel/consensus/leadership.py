@@ -128,7 +128,7 @@ class ReplicatedTerm(BaseTerm):
             self._go_on()
 
     async def _confirm(self) -> None:
-        if (await self.store.open_view()).tenure != self._tenure:
+        if not await self.store.confirms(self._tenure):
             raise Unavailable(str(self.end("another coordinator leads")))
 
     async def _hold(self, beat: int) -> None:

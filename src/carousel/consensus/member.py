@@ -186,7 +186,9 @@ def _checked_binary() -> tuple[Path, int]:
     except OSError as error:
         raise NotFound(f"{binary} does not run: {error.strerror}") from None
     said = done.stdout + done.stderr
-    version = versions.minor(said.partition("etcd Version: ")[2])
+    version = versions.minor(release := said.partition("etcd Version: ")[2])
+    if flaw := versions.flaw(release):
+        raise VersionMismatch(f"{binary} is {flaw}")
     if not versions.OLDEST <= version <= versions.NEWEST:
         first_line = said.partition("\n")[0]
         raise VersionMismatch(f"{binary} is not {versions.SUPPORTED}: it says {first_line!r}")

@@ -94,6 +94,20 @@ class Store:
             raise Unavailable(f"generation {self.generation.number} is not open")
         return view
 
+    async def confirms(self, tenure: Tenure) -> bool:
+        """Say whether the tenure is still the leader's, by the word of a majority.
+
+        Many releases of etcd can give a stale read after a pause. A transaction with a delete goes
+        through etcd's own log instead, and this delete finds no key.
+        """
+        nothing = delete(self._prefix + b"absent")
+        reads = get(self._state), get(self._leader)
+        reply = await self.gateway.txn((), [nothing, *reads], timeout_s=BULK_TIMEOUT_S)
+        found = {pair.key: pair.value for pair in reply.pairs}
+        if found.get(self._state) != OPEN:
+            raise Unavailable(f"generation {self.generation.number} is not open")
+        return found.get(self._leader) == msgspec.json.encode(tenure)
+
     async def base(self) -> Base:
         reply = await self.gateway.txn((), [get(self._base)], timeout_s=BULK_TIMEOUT_S)
         if not reply.pairs:

@@ -67,6 +67,13 @@ async def test_its_neighbours_come_from_tape_and_the_check_takes_it_too(tmp_path
     assert_clean(rig)
 
 
+async def test_a_refusal_to_stage_a_file_that_is_on_tape_too_is_reported(tmp_path):
+    async with connected(tmp_path, "dcache", [SMALL]) as rig, rig.tape():
+        keep_on_disk_only(rig, rig.files["file"][:1], "refuses")
+        rig.remote.locate = lambda path: schema.ArchiveInfo(path, "DISK_AND_TAPE")
+        assert await rig.outcomes(rig.recall(1, "T0")) == ["media"]
+
+
 def test_the_simulated_storm_misses_the_paths_that_the_real_one_does():
     assert list(site._found_by_storm(["/r1/f", "/r1-b/f", "/r2/f"])) == ["/r1-b/f", "/r2/f"]
 

@@ -41,6 +41,11 @@ class Location(NamedTuple):
     def on_disk(self) -> bool:
         return self.locality in ("DISK", "DISK_AND_TAPE")
 
+    @property
+    def needs_no_stage(self) -> bool:
+        """If the site knows of a tape copy, a refused stage is a fault that must be reported."""
+        return self.locality == "DISK"
+
 
 class News(NamedTuple):
     """Where one file of a request stands. `dropped`: it was cancelled, or evicted since.

@@ -55,7 +55,7 @@ async def check(
                 try:
                     request = await site.stage([path])
                 except Refused as refusal:
-                    if not location.on_disk:
+                    if not location.needs_no_stage:
                         raise
                     say(f"{refusal}. The file is on disk, so check one that is only on tape too.")
                 else:

@@ -368,14 +368,14 @@ class Gateway:
 
     async def _copy_those_on_disk(self, jobs: list[Job]) -> list[Job]:
         """Return the other jobs. A site may refuse to stage a file because it needs no stage."""
-        if unseen := [job for job in jobs if not job.off_disk]:
+        if unseen := [job for job in jobs if not job.needs_stage]:
             found = await self._locate([job.path for job in unseen])
             for job in unseen:
-                job.off_disk = not found[job.path].on_disk
-                if not job.off_disk:
+                job.needs_stage = not found[job.path].needs_no_stage
+                if not job.needs_stage:
                     self._turns.served(job.visit, job.read.size)
                     self._start_copy(job)
-        return [job for job in jobs if job.off_disk]
+        return [job for job in jobs if job.needs_stage]
 
     async def _locate(self, paths: list[str]) -> dict[str, Location]:
         try:
