@@ -10,6 +10,7 @@ from carousel.protocol.commands import Sent
 
 MAX_PAYLOAD_CHARACTERS = 6 * 2**20  # Linux starts no program with more
 MAX_EMPTY_FOLDERS_CHARACTERS = 4_000_000  # of the names of those among one task's inputs
+WORTH_SHARING_BYTES = 2 << 20  # on a busy worker, a smaller input costs less to fetch twice
 SAMPLE_TASKS = 3  # from which a revision's usual failures are learned
 # These go into the log as they come, where one that no column can hold would stay for good.
 _Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]

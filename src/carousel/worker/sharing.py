@@ -7,10 +7,9 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 
+from carousel.protocol.worker import WORTH_SHARING_BYTES as WORTH_SHARING_BYTES
 from carousel.protocol.worker import Input
 from carousel.worker.orders import Source
-
-WORTH_SHARING_BYTES = 2 << 20  # on a busy worker, a smaller input costs less to fetch twice
 
 Key = tuple[str, int]  # a copy's node and number
 

@@ -22,6 +22,7 @@ from carousel.core.tasks.overflow import Entry
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.retries import may_owe_pauses, pauses_anew
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
+from carousel.core.tasks.sharers import EXTRA_WAITING, Sharers
 from carousel.core.tasks.slot_shares import (
     LINE_UP_S,
     SHORTLIST,
@@ -60,7 +61,7 @@ class Dispatcher:
         self._context, self._buffer = context, buffer
         self.gate = Gate(context, workforce, room_to_start)
         self._queues, self._workforce = queues, workforce
-        self._nearness = Nearness(buffer)
+        self._nearness, self._sharers = Nearness(buffer), Sharers(context, self.gate)
         self._allowance = 0
         self._workers_seen = 0  # `workers_joined`, at the last step
         self._crowds: defaultdict[str, Crowd] = defaultdict(Crowd)
@@ -320,18 +321,32 @@ class Dispatcher:
                     pool.passed[worker] = None
                     continue
                 suited.sort(key=urgency)
-            given = self._assign(worker, peer, suited, urgency, count if count < room else room)
+            count, room = count if count < room else room, room + EXTRA_WAITING * ahead
+            given = self._assign(worker, peer, suited, urgency, count, room)
             backlog, refusals = backlog - given, 0 if given else refusals + 1
             self._workforce.file(worker)
 
     def _assign(
-        self, worker: Worker, peer: Peer, queues: list[TaskQueue], urgency: Urgency, count: int
+        self,
+        worker: Worker,
+        peer: Peer,
+        queues: list[TaskQueue],
+        urgency: Urgency,
+        count: int,
+        room: int = 0,
     ) -> int:
-        """Keep `queues` in order of urgency, and take out those that run dry."""
+        """Give the worker `count` tasks, or up to `room` if the further ones share their inputs.
+        Keep `queues` in order of urgency, and take out those that run dry.
+        """
         attempts: list[Attempt] = []
         turn, durable_first, shared = 0, False, urgency is not own_urgency
         kept_s = math.inf  # until it has room for a more urgent task, which small ones would starve
-        while turn < len(queues) and (most := count - len(attempts)):
+        sharers = self._sharers
+        while turn < len(queues):
+            may_share = not turn and 0 < len(attempts) < room
+            is_sharer = may_share and sharers.bring_forward(queues, worker)
+            if (most := 1 if is_sharer else count - len(attempts)) <= 0:
+                break
             queue = queues[turn]
             ready, breaker = queue.ready, queue.breaker
             if kept_s < math.inf and not self._ends_within(queue, kept_s):
@@ -353,6 +368,7 @@ class Dispatcher:
                 continue
             if not probing and self._nearness.bring_forward(queue, worker, self._context.now):
                 most = 1
+            most = 1 if is_sharer or sharers.note_turn(queue) else most
             if given := self._attempts(queue, worker, most):
                 attempts += given
                 if queue.on_second_host:
@@ -377,9 +393,8 @@ class Dispatcher:
         if attempts:
             self._allowance -= len(attempts)
             # Until it is durable, a step's task could yet come to mean other inputs.
-            (self._context.send if durable_first else self._context.send_eager)(
-                peer, Assign(attempts)
-            )
+            send = self._context.send if durable_first else self._context.send_eager
+            send(peer, Assign(attempts))
         return len(attempts)
 
     def _ends_within(self, queue: TaskQueue, seconds: float) -> bool:
