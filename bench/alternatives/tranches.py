@@ -42,7 +42,8 @@ class Gateway(library.TapeService):
 
     def __init__(self, wire, observer, site, files, *rest) -> None:
         super().__init__(wire, observer, site, files, *rest)
-        self.drives._reorder, self._true, self._seats = True, files.first, site.library.drives
+        self.drives.timing.reorders = True
+        self._true, self._seats = files.first, site.library.drives
         drive_bytes = STAGED_PER_DRIVE_S * site.library.drive_bytes_per_s
         self._share_bytes, self._free_bytes = (
             self.args.share * drive_bytes,

@@ -15,6 +15,7 @@ from msgspec import Meta
 from carousel import files
 from carousel.errors import BadInput, CarouselError, NotFound, VersionMismatch
 from carousel.protocol.commands import Count, Name, Seconds, Strict
+from carousel.protocol.drive_kinds import DRIVE_KINDS, DriveKind
 from carousel.protocol.location import GRID_URL, place_of
 from carousel.protocol.tape import MAIN, MAX_LIBRARIES, TAPE
 from carousel.units import parse_size
@@ -87,11 +88,14 @@ class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
     # Those of a `[library.NAME]`, of which one is on duty. By default it has one, of its own name.
     services: Annotated[list[Name], Meta(min_length=1)] | None = None
     drives: Positive = 4
+    drive: DriveKind | None = None  # it fills in its figures, where keys have their defaults
     drive_bytes_per_s: Seconds = 291_666_667
     mount_s: Annotated[float, Meta(ge=0)] = 90
     unmount_s: Annotated[float, Meta(ge=0)] = 20
     locate_s: Annotated[float, Meta(ge=0)] = 3
     locate_bytes_per_s: Seconds = 70e9
+    file_s: Wait = 0  # for each file that is read, beside its bytes
+    reorders: bool = False  # it reads a cartridge's queue in an order of its own
     wraps: Wraps | None = None  # of serpentine tape, whose costs replace the two above
     cartridge_bytes: Positive | None = None  # what all those wraps hold, and so a tranche
     # A cartridge is mounted once this much is queued for it, or a request is this old.
@@ -102,6 +106,9 @@ class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
     size_scale: Positive = 1
 
     def __post_init__(self) -> None:
+        for key, figure in DRIVE_KINDS[self.drive].items() if self.drive else ():
+            if getattr(self, key) == getattr(TapeConfig(), key):
+                msgspec.structs.force_setattr(self, key, figure)
         if self.wraps and not self.cartridge_bytes:
             raise ValueError("serpentine tape needs both `wraps` and `cartridge_bytes`")
 
@@ -122,6 +129,7 @@ class GatewayConfig(TapeConfig, frozen=True, kw_only=True):
 
     staged_bytes: Positive  # the most that we keep requested at the site and not yet released
     mount_age_s: Wait | None = SITE_MOUNT_AGE_S
+    reorders: bool = True
     request_files: Positive = 200
     open_requests: Positive | None = None  # unfinished at the site; the default is the adapter's
     poll_s: Seconds = 60  # at full scale

@@ -44,5 +44,6 @@ def test_plan_and_the_simulator_agree_that_sparse_reads_of_serpentine_tape_are_s
     planned_s = shell.json(*plan, "--serpentine", 112, "6.7TB")["finish_s"]
     played_s = simulated_s(folder, drives=2, wraps=112, cartridge_bytes=6_700 * 10**9)
     assert planned_s == pytest.approx(played_s, rel=0.03)
-    assert planned_s / linear_s == pytest.approx(3, rel=0.15)
+    assert planned_s / linear_s == pytest.approx(1.75, rel=0.15)  # by position it would be 3
+    assert shell.json(*plan, "--drive", "LTO-7")["finish_s"] == pytest.approx(played_s, rel=0.1)
     assert "multiple of 4" in shell(*plan, "--serpentine", 7, "6TB", status=2)

@@ -75,3 +75,14 @@ def test_missing_files_are_named(tmp_path):
     (loaded.folder / "reco.parquet").unlink()
     with pytest.raises(NotFound, match=r"reco\.parquet does not exist"):
         next(loaded.works(inventory.read(loaded.inventory_path)))
+
+
+def test_a_kind_of_drive_stands_for_the_figures_that_a_library_leaves_out(tmp_path):
+    path = write_scenario(tmp_path / "s") / scenario.FILE_NAME
+    east = '[libraries.east]\ndrives = 2\ndrive = "LTO-9"\nunmount_s = 20\n'
+    path.write_text(f"{path.read_text()}\n{east}")
+    timing = scenario.load(path.parent).others["east"].timing
+    assert (timing.drive_bytes_per_s, timing.serpentine.wraps, timing.unmount_s) == (400e6, 280, 20)
+    path.write_text(path.read_text().replace("LTO-9", "LTO9"))
+    with pytest.raises(BadInput, match=r"line \d+: unknown drive 'LTO9'; known: LTO-6"):
+        scenario.load(path.parent)

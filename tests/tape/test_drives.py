@@ -4,6 +4,7 @@ import random
 
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
 from carousel.config import LibraryConfig
 from carousel.protocol.tape import Read, ReadFailure, Recall, TapeReport
@@ -18,7 +19,7 @@ class Bench:
     """Files are 100 bytes, or 10 s, each; file n lies at 100 n."""
 
     def __init__(self, reorder=False):
-        self.drives = Drives(timing_of(CONFIG), CONFIG.drives, self, reorder=reorder)
+        self.drives = Drives(replace(timing_of(CONFIG), reorders=reorder), CONFIG.drives, self)
         self.mounts, self.reads, self.skip, self.hold = [], [], set(), set()
 
     def mount_began(self, drive, cartridge, start_s):

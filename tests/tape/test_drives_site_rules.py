@@ -4,8 +4,9 @@ import numpy as np
 import pytest
 
 from carousel.config import LibraryConfig
+from carousel.protocol.read_order import read_order
 from carousel.protocol.tape import Read, Recall
-from carousel.protocol.travel import travel_s
+from carousel.protocol.travel import travel_s, visit_s
 from carousel.tape.drives import Drives
 from carousel.tape.machine import timing_of
 
@@ -87,3 +88,29 @@ def test_others_take_a_drive_only_when_nothing_of_ours_may_be_mounted():
     assert site.began == pytest.approx(
         {"T1": 1_000, "T2": 1_000 + visit_s, "T3": 2_000 + 2 * visit_s}
     )
+
+
+def played_s(positions, **keys):
+    """Return when the drive is free after one visit that reads files of 1 GB at these places."""
+    site = Mounts(drives=1, **keys)
+    site.mount_ended = lambda drive, cartridge, start_s, end_s: site.began.update(end=end_s)
+    reads = [Read(n, n, GB, 0, "s1") for n in range(len(positions))]
+    site.drives.recall(0, Recall(1, "T1", reads, True, 0), positions)
+    site.drives.advance(10**6)
+    return site.began["end"]
+
+
+def test_a_visit_takes_its_price_in_the_order_given_or_in_the_sites_own():
+    positions, sizes = np.random.default_rng(1).choice(18_000, 60, replace=False) * GB, [GB] * 60
+    timing = timing_of(LibraryConfig(drive="LTO-9"))
+    given_s = played_s(positions.tolist(), drive="LTO-9")
+    own_s = played_s(positions.tolist(), drive="LTO-9", reorders=True)
+    assert given_s == pytest.approx(visit_s(timing, positions, sizes))
+    best = positions[read_order(timing, positions, sizes)]
+    assert own_s == pytest.approx(visit_s(timing, best, sizes))
+    assert own_s < given_s / 2
+
+
+def test_each_file_costs_time_beside_its_bytes():
+    positions = [n * GB for n in range(100)]
+    assert played_s(positions, file_s=0.5) == pytest.approx(played_s(positions) + 50)

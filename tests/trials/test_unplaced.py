@@ -5,6 +5,7 @@ from random import Random
 import numpy as np
 import polars as pl
 import pytest
+from msgspec.structs import replace
 
 from carousel.config import TapeConfig
 from carousel.inputs import comparison
@@ -21,8 +22,8 @@ from tests.trials.trial import Trial
 class OwnOrder(Drives):
     """Finds each file far from where the inventory has guessed it."""
 
-    def __init__(self, *arguments):
-        super().__init__(*arguments, reorder=True)
+    def __init__(self, timing, *arguments):
+        super().__init__(replace(timing, reorders=True), *arguments)
 
     def recall(self, now, order, positions):
         places = [Random(read.file).randrange(10 * sites.MEAN_FILE_BYTES) for read in order.reads]

@@ -12,6 +12,7 @@ from carousel import files, units
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
 from carousel.errors import BadInput
+from carousel.protocol.drive_kinds import DriveKind
 
 if TYPE_CHECKING:
     from carousel.config import Cluster, CommandsConfig
@@ -55,6 +56,10 @@ ArchiveOption = Annotated[
         show_default="a simulated library",
     ),
 ]
+DriveOption = Annotated[
+    DriveKind | None,
+    typer.Option(metavar="KIND", help="Their kind, such as LTO-9.", show_default="linear tape"),
+]
 FirstPortOption = Annotated[
     int,
     typer.Option(min=0, max=65_535, metavar="N", help="The first of the ports; 0 picks free ones."),
@@ -92,6 +97,7 @@ def init(
         ),
     ] = min(os.cpu_count() or 1, MAX_DEFAULT_SLOTS),
     drives: Annotated[int, typer.Option(min=1, metavar="N", help="Tape drives.")] = 4,
+    drive: DriveOption = None,
     tape_services: TapeServicesOption = None,
     time_scale: Annotated[
         float, typer.Option(help="How many times faster than life the simulated library runs.")
@@ -110,7 +116,9 @@ def init(
     workers = [
         WorkerConfig(name=f"w{n}", pool=name, slots=slots) for n, name in enumerate(pools, 1)
     ]
-    library = LibraryConfig(drives=drives, time_scale=time_scale)
+    if archive and drive:
+        raise BadInput("--archive names a plain folder, which has no kind of drive: drop --drive")
+    library = LibraryConfig(drives=drives, drive=drive, time_scale=time_scale)
     site = init.create(
         cluster,
         cap_bytes=units.parse_size(cap),

@@ -12,6 +12,7 @@ from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput
+from carousel.protocol.drive_kinds import DriveKind
 from carousel.protocol.forecast import Forecast, Neighbour
 from carousel.protocol.tape import MAIN, cartridges_text
 from carousel.units import count, duration, parse_size, size
@@ -48,6 +49,7 @@ def plan(
     drives: Annotated[
         int | None, _offline("How many drives.", "N", "4", min=1, max=MAX_DRIVES)
     ] = None,
+    drive: Annotated[DriveKind | None, _offline("Their kind, such as LTO-9.", "KIND")] = None,
     drive_speed: Annotated[str | None, _offline("Bytes a second.", "SIZE", "292MB")] = None,
     serpentine: Annotated[
         tuple[int, str] | None,
@@ -69,7 +71,7 @@ def plan(
     if inventory:
         usual = LibraryConfig()
         speed = _positive(drive_speed) if drive_speed else usual.drive_bytes_per_s
-        keys = {"drives": drives or usual.drives, "drive_bytes_per_s": speed}
+        keys = {"drives": drives or usual.drives, "drive": drive, "drive_bytes_per_s": speed}
         if serpentine:
             keys |= {"wraps": serpentine[0], "cartridge_bytes": _positive(serpentine[1])}
         try:
@@ -79,7 +81,7 @@ def plan(
         buffer_bytes = _positive(buffer) if buffer else None
         paths = [*(beside or []), campaign]
         answer = _from_files(inventory, paths, skip_unknown, library, buffer_bytes, slots or 0)
-    elif beside or drives or drive_speed or serpentine or buffer or slots:
+    elif beside or drives or drive or drive_speed or serpentine or buffer or slots:
         raise BadInput(
             "a cluster knows its own drives, buffer, slots and campaigns: add --inventory"
         )

@@ -18,7 +18,7 @@ STEP_BACK_S = 11.32  # within a wrap
 END_TO_END_S = 104.3
 BANDS = 4
 # A move to another wrap, in a well-ordered visit. journal/serpentine-order.md has the fit.
-HOP_S = 12.0
+HOP_S = 12.5
 
 Numbers = Any  # a number, or an array of them
 
@@ -84,6 +84,21 @@ def toll_s(timing: Timing, files: Numbers, end: Numbers) -> Numbers:
     reach = np.minimum(files / (files + 1), end / tape.wrap_bytes)
     winding_s = (HOP_S + 2 * END_TO_END_S * reach) / tape.time_scale
     return timing.mount_s + winding_s + timing.unmount_s
+
+
+def ordered_moves_s(timing: Timing, positions: Numbers, sizes: Numbers) -> Numbers:
+    """Estimate the move to each file of a well-ordered visit, and the rewind, without ordering.
+
+    The files are given by position. On linear tape the times are exact.
+    """
+    heads, targets = np.append(0, positions + sizes), np.append(positions, 0)
+    moves_s = travel_s(timing, heads, targets, np.minimum)
+    if (tape := timing.serpentine) and len(positions) > 1:
+        hops_s = np.append(hop_s(timing, abs(targets - heads)[:-1], np.minimum), 0)
+        reach = max(place(tape, positions)[1].max(), place(tape, heads)[1].max())
+        hops_s[[0, -1]] += (HOP_S / 2 + END_TO_END_S * reach) / tape.time_scale
+        return min(moves_s, hops_s, key=np.sum)
+    return moves_s
 
 
 _QUANTILES = -np.log1p(-(np.arange(32) + 0.5) / 32)  # of gaps between random places

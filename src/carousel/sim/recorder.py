@@ -132,7 +132,8 @@ class Recorder(Observer):
         self.tally.reads += len(reads[1])
         self.tally.read_bytes += int(self._files.size[reads[1]].sum())
         rates = np.array([timing.drive_bytes_per_s for timing in self._timings])
-        self._reading_s += float((self._files.size[reads[1]] / rates[reads[0]]).sum())
+        files_s = np.array([timing.file_s for timing in self._timings])[reads[0]]
+        self._reading_s += float((self._files.size[reads[1]] / rates[reads[0]] + files_s).sum())
         self.tally.attempts += len(attempts[0])
         self.tally.slot_s += float((attempts[4] - attempts[3]).sum())
         if self._trace is not None:

@@ -17,11 +17,12 @@ from msgspec import Meta, structs
 from carousel.config import LibraryConfig, Positive, Wait, Wraps
 from carousel.errors import BadInput, NotFound
 from carousel.inputs import grouping
-from carousel.inputs.document import Document
+from carousel.inputs.document import Document, Keys
 from carousel.inputs.lookup import ABSENT, Index
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.inputs.source import Source
 from carousel.protocol.commands import CampaignSpec, Count, Name, Priority, Seconds, Strict
+from carousel.protocol.drive_kinds import DRIVE_KINDS
 from carousel.protocol.tape import MAIN, MAX_LIBRARIES, Timing
 from carousel.tape.machine import timing_of
 
@@ -37,6 +38,7 @@ _EVENT_KEYS: dict[EventKind, set[str]] = {
     "campaign_broken": {"campaign"},
     "drives_down": {"count"},
 }
+_KEYS_BESIDE_DRIVE = "mount_s", "locate_s", "locate_bytes_per_s"
 _PAYLOAD_DEFAULTS = {"fails": 0, "straggle": 1.0}
 
 
@@ -49,7 +51,9 @@ class Machine(Strict, frozen=True, kw_only=True):
     unmount_s: Time
     locate_s: Time
     locate_bytes_per_s: Seconds
-    # The referee knows none of these. They mean what they do in `[tape]`.
+    # These mean what they do in `[tape]`.
+    file_s: Wait | None = None
+    reorders: bool | None = None
     wraps: Wraps | None = None
     cartridge_bytes: Positive | None = None
     mount_bytes: Positive | None = None
@@ -185,6 +189,7 @@ def load(folder: Path) -> Scenario:
     if not path.is_file():
         raise NotFound(f"{path} does not exist: name the folder that holds {FILE_NAME}")
     document = Document(path)
+    _fill_in_drives(document)
     spec = document.convert((), document.data, Spec)
     if MAIN in spec.libraries:
         raise document.error(("libraries", MAIN), f"{MAIN} is the name of the one in [library]")
@@ -201,6 +206,20 @@ def load(folder: Path) -> Scenario:
         yield_after_s=spec.buffer.yield_after_s,
         others=spec.libraries,
     )
+
+
+def _fill_in_drives(document: Document) -> None:
+    """Replace each library's `drive` with the figures that it stands for."""
+    tables: dict[Keys, object] = {("library",): document.data.get("library")}
+    if isinstance(further := document.data.get("libraries"), dict):
+        tables |= {("libraries", name): table for name, table in further.items()}
+    for keys, table in tables.items():
+        if isinstance(table, dict) and "drive" in table:
+            if (kind := str(table.pop("drive"))) not in DRIVE_KINDS:
+                cause = f"unknown drive {kind!r}; known: {', '.join(DRIVE_KINDS)}"
+                raise document.error((*keys, "drive"), cause)
+            usual = {key: getattr(LibraryConfig(), key) for key in _KEYS_BESIDE_DRIVE}
+            table |= usual | DRIVE_KINDS[kind] | table
 
 
 def _problems(spec: Spec) -> Iterable[tuple[str, int, str]]:

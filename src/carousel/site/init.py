@@ -24,6 +24,7 @@ from carousel.consensus.open import bootstrap
 from carousel.consensus.placement import spread_witnesses
 from carousel.errors import BadInput, Conflict
 from carousel.net import ports
+from carousel.protocol.drive_kinds import DRIVE_KINDS
 from carousel.protocol.tape import TAPE
 from carousel.site import credentials
 
@@ -141,6 +142,10 @@ def _as_toml(cluster: Cluster) -> bytes:
         raise BadInput(f"not a valid cluster: {error}") from None
     for table in config.simulated_tables(keys):
         table[config.SIMULATED_SCALE] = table.pop("time_scale")
+    for table in keys["tape"], *keys.get("library", {}).values():
+        for key, figure in DRIVE_KINDS.get(table.get("drive"), {}).items():
+            if table[key] == figure:  # or it would outlast a change of `drive`
+                del table[key]
     return msgspec.toml.encode(keys)
 
 

@@ -12,8 +12,9 @@ from enum import Enum, auto
 from heapq import heappop, heappush
 from typing import Literal, Protocol
 
+from carousel.protocol.read_order import read_order
 from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeReport, Timing, Visit
-from carousel.protocol.travel import travel_s
+from carousel.protocol.travel import leave_s, read_s, travel_s
 
 ENDS_VISIT = frozenset({"drive", "cartridge"})
 ROUNDING_S = 1e-6
@@ -57,13 +58,12 @@ _Extent = tuple[float, float, Read]  # position, size and the order to read it
 
 
 class _Visit:
-    __slots__ = ("cartridge", "drive", "due_s", "id", "last", "linger_s", "queue", "since_s")
-
     def __init__(self, number: int, cartridge: str, now: float = 0) -> None:
         self.id, self.cartridge = number, cartridge
         self.since_s = self.due_s = now  # the mount rule allows it a drive from `due_s`
         self.queue: deque[_Extent] = deque()
         self.last, self.linger_s = False, 0.0
+        self.unordered = False  # reads have come since the drive last chose their order
         self.drive: _Drive | None = None
 
 
@@ -83,14 +83,12 @@ class _Drive:
 
 
 class Drives:
-    """With `reorder`, a visit's reads are taken in position order from the head, as sites do."""
+    """With `timing.reorders`, a drive chooses the order of all that its visit has queued."""
 
-    def __init__(
-        self, timing: Timing, count: int, listener: Listener, now: float = 0, reorder: bool = False
-    ) -> None:
+    def __init__(self, timing: Timing, count: int, listener: Listener, now: float = 0) -> None:
         self.timing = timing
         self.unreadable: set[str] = set()  # cartridges whose mounts fail
-        self._listener, self._reorder = listener, reorder
+        self._listener = listener
         self._drives = [_Drive(number, now) for number in range(count)]
         self._visits: dict[int, _Visit] = {}
         self._waiting: dict[int, _Visit] = {}  # for a drive, in order of arrival
@@ -144,10 +142,8 @@ class Drives:
             sizes = [read.size for read in order.reads]
         visit.queue.extend(zip(positions, sizes, order.reads, strict=True))
         visit.last, visit.linger_s = order.last, order.linger_s
+        visit.unordered |= self.timing.reorders and bool(order.reads)
         drive = visit.drive
-        if self._reorder:
-            head = drive.head if drive else 0
-            visit.queue = deque(sorted(visit.queue, key=lambda e: (e[0] < head, e[0])))
         if drive is None:
             if visit.last and not visit.queue:
                 self._end(visit)
@@ -279,6 +275,11 @@ class Drives:
         visit = drive.visit
         if drive.outages:
             self._give_up(visit, "drive", f"drive {drive.number} went down")
+        if visit.unordered and visit.queue and drive.step is not _LOCATING:
+            extents = list(visit.queue)
+            positions, sizes, _ = zip(*extents, strict=True)
+            order = read_order(self.timing, positions, sizes, drive.head).tolist()
+            visit.queue, visit.unordered = deque([extents[at] for at in order]), False
         queue = visit.queue
         while queue:
             position, size, read = extent = queue[0]
@@ -288,7 +289,7 @@ class Drives:
                 self._plan(drive, _LOCATING, arrival_s)
                 return
             queue.popleft()
-            end_s = now + size / self.timing.drive_bytes_per_s
+            end_s = now + read_s(self.timing, size)
             if self._listener.read_began(drive.number, read, now, end_s):
                 drive.reading, drive.read_start_s, drive.read_end_s = extent, now, end_s
                 self._plan(drive, _READING, end_s)
@@ -321,8 +322,7 @@ class Drives:
     def _unmount(self, drive: _Drive, now: float) -> None:
         self._end(drive.visit)
         self._changed.add(drive.number)
-        rewind_s = travel_s(self.timing, drive.head, 0)
-        self._plan(drive, _Step.UNMOUNTING, now + rewind_s + self.timing.unmount_s)
+        self._plan(drive, _Step.UNMOUNTING, now + leave_s(self.timing, drive.head))
 
     def _give_up(self, visit: _Visit, cause: Literal["drive", "cartridge"], detail: str) -> None:
         """End a visit, and let its next read carry the cause."""

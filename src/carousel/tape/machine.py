@@ -13,6 +13,8 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from carousel.config import LibraryConfig, TapeConfig
 from carousel.errors import CarouselError, Corrupt
 from carousel.eventlog import EventLog
@@ -46,6 +48,8 @@ def timing_of(config: TapeConfig, time_scale: float = 1, size_scale: float = 1) 
         serpentine,
         rule,
         time_scale,
+        config.file_s / time_scale,
+        config.reorders,
     )
 
 
@@ -73,7 +77,8 @@ class Machine(ABC):
     ) -> None:
         self.config, self.events = config, events
         self.shelf = Shelf(folder)
-        self.drives = Drives(timing_of(config), config.drives, self, reorder=reorder)
+        timing = replace(timing_of(config), reorders=reorder or config.reorders)
+        self.drives = Drives(timing, config.drives, self)
         self._origin_wall_s, self._origin_s = time.time(), time.monotonic()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_s = math.inf

@@ -18,7 +18,7 @@ from carousel.core.plan.demand import Flags, Floats, Ints, spans
 from carousel.core.plan.planner import LEAD, MINOR
 from carousel.core.recall.routes import LAST_ROUNDS, MAX_TRIES
 from carousel.protocol.tape import Timing
-from carousel.protocol.travel import travel_s
+from carousel.protocol.travel import ordered_moves_s, read_s
 
 ROUNDING = 1e-10
 EXACT_ROUNDS = 16  # visits of each drive that are timed file by file
@@ -328,11 +328,8 @@ class Library:
         """A visit that reads so much of each of these files. If `mounted`, it is amid the first."""
         plan, timing, factor = self._plan, self._timing(cartridge), self._scene.tape_factor
         lots, position = self._scene.progress.lots_on(cartridge), plan.demand.position[files]
-        heads, targets = np.r_[0, position + plan.demand.size[files]], np.r_[position, 0]
-        moves_s, reads_s = (
-            travel_s(timing, heads, targets, np.minimum),
-            size / timing.drive_bytes_per_s,
-        )
+        moves_s = ordered_moves_s(timing, position, plan.demand.size[files])
+        reads_s = read_s(timing, size)
         moves_s[0] = -reads_s[0] / 2 if mounted else moves_s[0] + timing.mount_s
         ends_s = now + factor * np.cumsum(moves_s[:-1] + reads_s)
         first_s = now + factor * max(float(moves_s[0]), 0)
@@ -421,9 +418,10 @@ class Library:
                 lot = plan.lot[files]
                 wanted = self._left[lot] > 0
                 files = files[wanted & self.readers[self._kind[lot], column] if narrow else wanted]
-                position = plan.demand.position[files]
-                heads, targets = np.r_[0, position + plan.demand.size[files]], np.r_[position, 0]
-                moves_s.append(float(travel_s(timing, heads, targets, np.minimum).sum()))
+                its_s = ordered_moves_s(
+                    timing, plan.demand.position[files], plan.demand.size[files]
+                )
+                moves_s.append(float(its_s.sum()) + len(files) * timing.file_s)
             mounts_s = timing.mount_s + timing.unmount_s
             self._tolls[column, library, narrow] = mounts_s + sum(moves_s) / max(len(moves_s), 1)
         return self._tolls[column, library, narrow]

@@ -15,6 +15,7 @@ from carousel.core.recall.media import Media
 from carousel.core.recall.routes import Route
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
 from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.read_order import read_order
 from carousel.protocol.tape import Read, Timing
 
 # Reads on order hold room, so they take only this much of what is free. That is hours of work at
@@ -101,6 +102,8 @@ class Orders:
         if self._only is not None:
             hopeful &= self._only[kind]
         places = route.cursor + (hopeful & (state > 0)).nonzero()[0]
+        if not (route.arranged or course.starter):
+            self._arrange(visit, route, places)
         lack, done, last = self._take(course, visit, route, places, takes, reads)
         route.cursor, visit.more = max(route.cursor, last + 1), not done
         dry = done or (lack is Lack.ROOM and len(visit.pending) < FEW_READS)
@@ -112,6 +115,19 @@ class Orders:
         if not visit.more and self._waits_for_its_campaign(course, route):
             visit.more, lack = True, lack if lack is Lack.ROOM else Lack.FILES
         return reads, lack
+
+    def _arrange(self, visit: Visit, route: Route, places: Ints) -> None:
+        """Put the files at these places of the shelf in the order that suits serpentine tape."""
+        route.arranged, timing = True, visit.library.timing
+        if timing and timing.serpentine:
+            files, last, head = route.shelf[places], visit.last_file, 0
+            if last >= 0:
+                head = self._media.position(last, route.cartridge) + self._files.size.item(last)
+            positions = self._media.positions(files, route.cartridge)
+            route.shelf = route.shelf.copy()
+            route.shelf[places] = files[
+                read_order(timing, positions, self._files.size[files], head)
+            ]
 
     def admit_these(self, course: Course, visit: Visit, files: list[int]) -> list[Read]:
         """Past all budgets and filters, but not past the guard."""

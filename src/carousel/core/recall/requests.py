@@ -22,6 +22,7 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import WIDE_READERS
 from carousel.protocol.listing import among
+from carousel.protocol.read_order import read_order
 from carousel.protocol.tape import Timing
 
 POOL_FRACTION = 1 / 2  # of the buffer: for all requests, while the sweep has a campaign
@@ -143,7 +144,7 @@ class Requests:
         return min([int(its.min()) for its in found if len(its)], default=0)
 
     def take_stop(self, line: Line, cartridge: int) -> tuple[Due, Ints, Ints]:
-        """Remove a stop. Return its requests, their files in the order in which they lie, and those
+        """Remove a stop. Return its requests, their files in the order of reading, and those
         of the files that have room booked.
         """
         due, files, booked = {}, [np.zeros(0, np.int32)], [np.zeros(0, np.int32)]
@@ -157,7 +158,10 @@ class Requests:
             files.append(its := self.unread(queue, cartridge))
             booked += [its] * (not queue.single)
         found = distinct(np.concatenate(files))
-        order = np.argsort(self._media.positions(found, cartridge), kind="stable")
+        positions = self._media.positions(found, cartridge)
+        order = np.argsort(positions, kind="stable")
+        if timing := self._media.libraries.of(cartridge).timing:
+            order = read_order(timing, positions, self._files.size[found])
         return due, found[order], np.concatenate(booked)
 
     def _add_stops(self, queue: TaskQueue, files: Ints) -> None:

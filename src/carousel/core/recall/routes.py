@@ -28,6 +28,7 @@ class Route:
     for_debts: bool  # it takes nothing else
     narrow: bool = False  # it leaves out other campaigns' files
     cursor: int = 0  # in the shelf
+    arranged: bool = False  # what it will read stands in the shelf in the order of reading
     resting: bool = False  # it has more to read and may not now, and its drive is running dry
 
 
