@@ -15,10 +15,11 @@ from pathlib import Path
 import numpy as np
 import polars as pl
 from polars import col
+from referee import END_TO_END_S, filled_in, least_moves_s, serpentine_of
 
 scenario, trace = map(Path, sys.argv[1:3])
 spec = tomllib.loads((scenario / "scenario.toml").read_text())
-lib = spec["library"]
+lib = filled_in(spec["library"])
 rate, drives = lib["drive_bytes_per_s"], lib["drives"]
 rows = (
     pl.concat(
@@ -41,10 +42,17 @@ def visits(rows):
     """For each campaign and cartridge: seconds until the last byte, and until the drive is free."""
     tail, key = col("position") + col("size"), ["campaign", "cartridge"]
     move = travel(col("position") - tail.shift().over(key).fill_null(0)) + col("size") / rate
+    rows = rows.unique(["campaign", "file"]).sort(*key, "position")
+    if tape := serpentine_of(lib):
+        reach = ((col("position") / tape.wrap_bytes + 1) % 2 - 1).abs().max()
+        reading = col("size").sum() / rate + pl.len() * lib["file_s"]
+        each = rows.group_by(key).agg("position", "size", reading=reading, reach=reach)
+        busy = col("reading") + least_moves_s(tape, each) + lib["mount_s"]
+        return each.with_columns(
+            read=busy - END_TO_END_S * col("reach"), held=busy + lib["unmount_s"]
+        )
     return (
-        rows.unique(["campaign", "file"])
-        .sort(*key, "position")
-        .with_columns(move=move)
+        rows.with_columns(move=move + lib["file_s"])
         .group_by(key)
         .agg(read=col("move").sum() + lib["mount_s"], tail=tail.max())
         .with_columns(held=col("read") + travel(col("tail")) + lib["unmount_s"])
