@@ -232,3 +232,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [serpentine-order](serpentine-order.md) | The order of reads on serpentine tape |
 | [shared-inputs](shared-inputs.md) | Shared inputs with default settings |
 | [tasks-that-share-a-file](tasks-that-share-a-file.md) | Tasks that share a file go to one worker |
+| [serpentine-bound](serpentine-bound.md) | A bound on serpentine tape |
