@@ -10,7 +10,6 @@ The leader's part is played here: it hands out shares, and deletes copies once t
 import argparse
 import asyncio
 import contextlib
-import hashlib
 import itertools
 import json
 import multiprocessing
@@ -39,6 +38,7 @@ from carousel.protocol.worker import Input
 from carousel.site import init
 from carousel.storage import node
 from carousel.storage.client import StorageClient
+from carousel.storage.survey import survey_of_bytes
 from tests.support.sources import Tape
 
 PIECE = random.Random(0).randbytes(4_000_000)
@@ -206,7 +206,7 @@ async def output_times(site: Site, name: str, until: float) -> list[float]:
         while (began := time.time()) < until:
             key, data = m.OutputKey(0, 0, len(times)), PIECE[:1_000]
             with contextlib.suppress(Unavailable):  # given up after 5 s, which then is its time
-                await client._put(name, key, len(data), hashlib.sha256(data).digest(), data, False)
+                await client._put(name, survey_of_bytes("out", data).request(key), data, False)
             times.append(time.time() - began)
             await asyncio.sleep(0.02)
     return times

@@ -2,7 +2,6 @@
 
 import asyncio
 import errno
-import hashlib
 import os
 import random
 import socket
@@ -89,7 +88,7 @@ async def test_no_piece_gets_past_the_declared_size(run, ends, tmp_path, end, er
     ends[1].shut(socket.SHUT_WR)
     came = await coming
     assert isinstance(came.error, error or type(None)) and path.read_bytes() == DATA
-    assert error or (came.size, came.sha256) == (len(DATA), hashlib.sha256(DATA).digest())
+    assert error or (came.size, came.adler32) == (len(DATA), zlib.adler32(DATA))
 
 
 async def test_a_frame_is_read_only_if_it_fits_and_silence_ends_the_wait(run, ends):

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import errno
 import gc
-import hashlib
 import os
 import resource
 import socket
@@ -21,6 +20,7 @@ from carousel.protocol.room import CopiesSynced, SyncCopies
 from carousel.site.local import CAROUSEL
 from carousel.storage import buffer, channel, meter, open_channels, probe, salvage, wire
 from carousel.storage.export.drafts import Drafts
+from carousel.storage.survey import survey_of_bytes
 from tests.support.sites import make_site, until
 from tests.support.storage import input_of, read_of, rig_of
 
@@ -254,10 +254,10 @@ async def test_a_delete_with_no_descriptor_still_frees_a_stalled_readers_blocks(
 
 
 async def test_a_store_that_finds_no_descriptor_leaves_no_output_to_be_called_bad(rig, monkeypatch):
-    key, sha256 = m.OutputKey(0, 1, 1), hashlib.sha256(LARGE).digest()
+    put = survey_of_bytes("out", LARGE).request(m.OutputKey(0, 1, 1))
     lacking(monkeypatch, files, "make_folder", times=1)
     with pytest.raises(Unavailable, match="too many open files"):
-        await rig.worker._put("s1", key, len(LARGE), sha256, LARGE, held=False)
+        await rig.worker._put("s1", put, LARGE, held=False)
     assert await rig.listing("s1") == []
 
 

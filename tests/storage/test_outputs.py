@@ -18,6 +18,7 @@ from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Input, OutputPart
 from carousel.storage import channel, outputs, pipe, scrub
 from carousel.storage.output_index import ROW_BYTES, Layout, OutputIndex
+from carousel.storage.survey import survey
 from carousel.storage.wire import SMALL_BYTES
 from tests.support.output_bytes import KEY, LARGE, SMALL
 from tests.support.sites import make_site, paused_node, running, until
@@ -319,3 +320,12 @@ async def test_a_node_that_cannot_start_on_a_full_disk_says_so(tmp_path, monkeyp
     monkeypatch.setattr(OutputIndex, "recover", fails)
     with pytest.raises(NoRoom, match="free some"):
         outputs.Outputs(tmp_path, 1_000, print)
+
+
+async def test_a_large_output_that_changes_after_it_was_hashed_is_refused(rig, tmp_path):
+    (path := tmp_path / "out").write_bytes(LARGE)
+    hashed = survey(tmp_path, ["out"])
+    path.write_bytes(bytes(4096) + LARGE[4096:])
+    with pytest.raises(Corrupt):
+        await rig.worker.store_files(KEY, tmp_path, ["out"], known=hashed)
+    assert await rig.listing("s1") == await rig.listing("s2") == await rig.listing("s3") == []

@@ -12,6 +12,7 @@ from carousel.errors import Conflict, Corrupt, Forbidden, NotFound
 from carousel.protocol.storage import OutputKey
 from carousel.storage import stream_server, wire
 from carousel.storage.output_index import OutputIndex
+from carousel.storage.survey import survey_of_bytes
 from tests.support.sites import make_site, until
 from tests.support.sizes import LARGE, SMALL, both_sizes
 from tests.support.storage import read_of, rig_of
@@ -26,12 +27,10 @@ async def rig(tmp_path):
 
 
 def put(rig, attempt: int, data: bytes) -> asyncio.Task:
-    key, sha256 = OutputKey(0, attempt, attempt), hashlib.sha256(data).digest()
+    request = survey_of_bytes("out", data).request(OutputKey(0, attempt, attempt))
 
     def work(call):
-        if len(data) <= wire.SMALL_BYTES:
-            return call.ask(wire.PutOutput(key, len(data), sha256, data))
-        return call.upload(wire.PutOutput(key, len(data), sha256), data)
+        return call.ask(request) if len(data) <= wire.SMALL_BYTES else call.upload(request, data)
 
     return asyncio.create_task(rig.worker._stream("s1", work))
 

@@ -25,7 +25,7 @@
 enum { SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME };
 /* Troubles. A positive one is a file's errno. */
 enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5 };
-enum { VERSION = 3, MOST_STEPS = 6, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+enum { VERSION = 4, MOST_STEPS = 6, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
 /* So many bytes of TLS records are read at once, in a stream that is longer than the least. */
 enum { GATHERED_BYTES = 1 << 17, LEAST_GATHERED_BYTES = 1 << 17, MOST_RECORD_BYTES = 19 << 10 };
 enum { SPACE_BYTES = CACHED_BYTES + GATHERED_BYTES };
@@ -41,9 +41,6 @@ static struct {
     void *(*buffer_over)(const void *data, int size);
     long (*set_result_at_end)(void *buffer, int result);
     uint32_t (*adler32)(uint32_t sum, const void *data, uint32_t size);
-    int (*sha256_begin)(void *state);
-    int (*sha256_add)(void *state, const void *data, size_t size);
-    int (*sha256_end)(unsigned char *digest, void *state);
 } lent;
 
 typedef struct {
@@ -56,7 +53,7 @@ typedef struct {
     int64_t errand, count;
     int32_t steps_done, trouble;
     uint32_t adler32;
-    unsigned char sha256[32], padding[4];
+    unsigned char padding[4];
 } Outcome;
 
 /* One thread, and its present errand. */
@@ -69,7 +66,6 @@ typedef struct Runner {
     Step steps[MOST_STEPS];
     const char *created;
     Outcome outcome;
-    uint64_t sha256_state[32];
 } Runner;
 
 static pthread_mutex_t idle_lock = PTHREAD_MUTEX_INITIALIZER;
@@ -214,11 +210,6 @@ static int keep_with_adler32(Runner *r, const char *data, int64_t size) {
     return append(r, data, size);
 }
 
-static int keep_with_sha256(Runner *r, const char *data, int64_t size) {
-    lent.sha256_add(r->sha256_state, data, size);
-    return append(r, data, size);
-}
-
 static int drop(Runner *r, const char *data, int64_t size) { return 0; }
 
 static int pour(Runner *r, int64_t size, int (*sink)(Runner *, const char *, int64_t)) {
@@ -231,18 +222,16 @@ static int pour(Runner *r, int64_t size, int (*sink)(Runner *, const char *, int
 }
 
 static int pour_pieces(Runner *r, int64_t most) {
-    lent.sha256_begin(r->sha256_state);
+    r->outcome.adler32 = 1;
     for (int64_t length;; r->outcome.count += length) {
         int trouble = move_all(r, 0, (char *)&length, sizeof length);
         if (trouble) return trouble;
         if ((length = le64toh(length)) < 0) return BAD_PIECE;
-        if (!length) break;
+        if (!length) return 0;
         int fits = length <= most - r->outcome.count;
-        if ((trouble = pour(r, length, fits ? keep_with_sha256 : drop))) return trouble;
+        if ((trouble = pour(r, length, fits ? keep_with_adler32 : drop))) return trouble;
         if (!fits) return TOO_LONG;
     }
-    lent.sha256_end(r->outcome.sha256, r->sha256_state);
-    return 0;
 }
 
 static int take_step(Runner *r, Step *step) {

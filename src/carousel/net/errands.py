@@ -17,7 +17,7 @@ from typing import TypeVar
 from carousel import streams
 from carousel.net import native
 from carousel.net.line import Line
-from carousel.net.steps import CREATE, OUTCOME, PIECES, Broken, Outcome, Step, error_of
+from carousel.net.steps import CREATE, OUTCOME, Broken, Outcome, Step, error_of
 from carousel.net.walk import take_all
 from carousel.threads import Threads
 
@@ -66,9 +66,7 @@ class Errands:
         """Take the steps. If cancelled, it shuts the line and outlasts the thread."""
         is_native = NATIVE
         for kind, _, size, _ in steps:
-            if (kind == CREATE and size > NATIVE_BYTES) or (
-                kind == PIECES and not native.HAS_SHA256
-            ):
+            if kind == CREATE and size > NATIVE_BYTES:
                 is_native = False
         if not is_native:
             return await in_thread(line, partial(take_all, line, steps))
@@ -93,10 +91,10 @@ class Errands:
 
     def _collect(self) -> None:
         rows = OUTCOME.iter_unpack(os.read(self._outcomes, _OUTCOMES_A_TURN * OUTCOME.size))
-        for number, size, steps_done, trouble, adler32, sha256 in rows:
+        for number, size, steps_done, trouble, adler32 in rows:
             del _in_use[number]
             if not (future := self._waiting.pop(number)).cancelled():
                 error = error_of(trouble) if trouble else None
-                future.set_result(Outcome(steps_done, error, size, adler32, sha256))
+                future.set_result(Outcome(steps_done, error, size, adler32))
         if not self._waiting:
             self._loop.remove_reader(self._outcomes)

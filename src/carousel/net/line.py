@@ -308,7 +308,7 @@ class Line:
         """Take steps natively. Returns the size and the adler32 of their outcome."""
         with piece() as space:
             outcome = take((self._socket.fileno(), self._handle, self._ticks), errand, space)
-        _, size, _, trouble, adler32, _ = steps.OUTCOME.unpack(outcome)
+        _, size, _, trouble, adler32 = steps.OUTCOME.unpack(outcome)
         if trouble and trouble != excused:
             raise steps.error_of(trouble)
         return size, adler32

@@ -1,6 +1,5 @@
 """Loads the native module, and lends it the functions for TLS and for checksums."""
 
-import _hashlib
 import ctypes
 import struct
 from typing import Any
@@ -8,7 +7,7 @@ from typing import Any
 from cryptography.hazmat.bindings._rust import _openssl
 from zlib_ng import zlib_ng
 
-VERSION = 3  # of _errands.c. A build of another, left in a checkout, is not used
+VERSION = 4  # of _errands.c. A build of another, left in a checkout, is not used
 _TLS_FUNCTIONS = (
     *("SSL_read", "SSL_write", "SSL_get_error", "ERR_clear_error", "SSL_set_fd", "SSL_set_bio"),
     *("BIO_new_mem_buf", "BIO_set_mem_eof_return"),
@@ -28,14 +27,11 @@ def _exported(module: object, name: str) -> int:
     return (function and ctypes.cast(function, ctypes.c_void_p).value) or 0
 
 
-_sha256 = [_exported(_hashlib, f"SHA256_{part}") for part in ("Init", "Update", "Final")]
-HAS_SHA256 = all(_sha256)
-
 try:
     from carousel.net._errands import lend
 
     _tls = [address(ffi.addressof(lib, name)) for name in _TLS_FUNCTIONS]
-    _functions = [*_tls, _adler32 := _exported(zlib_ng, "zng_adler32"), *_sha256]
+    _functions = [*_tls, _adler32 := _exported(zlib_ng, "zng_adler32")]
     lend(VERSION, struct.pack(f"{len(_functions)}P", *_functions))
     IS_LOADED = bool(_adler32)
 except (ImportError, TypeError):

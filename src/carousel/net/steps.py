@@ -12,8 +12,8 @@ from carousel.errors import BadInput, CarouselError, Corrupt
 SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME = range(12)
 HUNG_UP, STALLED, MISMATCH, BAD_PIECE, TOO_LONG = range(-1, -6, -1)
 ANY_SIZE = -1
-# As the native module gives it: errand, size, steps done, trouble, adler32 and SHA-256.
-OUTCOME = struct.Struct("qqiiI32s4x")
+# As the native module gives it: errand, size, steps done, trouble and adler32.
+OUTCOME = struct.Struct("qqiiI4x")
 
 Step = tuple[int, bytes | memoryview, int, int]
 
@@ -32,8 +32,7 @@ class Outcome(NamedTuple):
     steps_done: int
     error: OSError | CarouselError | None  # a line's is Broken
     size: int = 0  # of what `read`, `frame` or `pieces` got
-    adler32: int = 0  # of what `pour` got
-    sha256: bytes = b""  # of what `pieces` got
+    adler32: int = 0  # of what `pour` or `pieces` got
 
 
 _TROUBLES: dict[int, tuple[type[OSError | CarouselError], str]] = {

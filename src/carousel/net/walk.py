@@ -1,7 +1,6 @@
 """Takes an errand's steps in Python, for a large file or without the native module."""
 
 import contextlib
-import hashlib
 import os
 from io import FileIO
 
@@ -22,7 +21,7 @@ def take_all(line: Line, errand: tuple[Step, ...]) -> Outcome:
                 steps_done += 1
     except (OSError, CarouselError) as caught:
         error = caught
-    return Outcome(steps_done, error, walk.size, walk.adler32.value, walk.sha256.digest())
+    return Outcome(steps_done, error, walk.size, walk.adler32.value)
 
 
 class _Walk:
@@ -30,7 +29,7 @@ class _Walk:
 
     def __init__(self, line: Line) -> None:
         self._line, self.files = line, contextlib.ExitStack()
-        self.size, self.adler32, self.sha256 = 0, streams.Adler32(), hashlib.sha256()
+        self.size, self.adler32 = 0, streams.Adler32()
 
     def take(self, kind: int, data: bytes | memoryview, size: int, number: int) -> None:
         line = self._line
@@ -68,7 +67,7 @@ class _Walk:
             os.rename(self._file.name, bytes(data))
 
     def _pour_pieces(self, most_bytes: int) -> None:
-        sink = streams.PacedSink(self._file, self.sha256, most_bytes)
+        sink = streams.PacedSink(self._file, self.adler32, most_bytes)
         space = memoryview(bytearray(FRAME_LENGTH.size))
         while True:
             self._line.fill(space)

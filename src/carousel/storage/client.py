@@ -58,7 +58,7 @@ from carousel.storage.lookout import Lookout
 from carousel.storage.patience import Patience
 from carousel.storage.pull import SourceBroke
 from carousel.storage.race import Races
-from carousel.storage.survey import Survey, survey
+from carousel.storage.survey import Survey, survey, survey_of_bytes
 from carousel.storage.wire import SMALL_BYTES
 
 __all__ = ["SMALL_BYTES", "Source", "SourceBroke", "StorageClient", "Stored"]
@@ -281,9 +281,9 @@ class StorageClient:
         After a `stale` verdict, call again with the `earlier` receipts: those nodes check their
         copies, and others stand in for any that cannot. Raises TooLarge if it can never fit.
         """
-        sha256 = hashlib.sha256(data).digest()
-        receipts = await self._store(key, len(data), sha256, data, earlier)
-        return Stored(len(data), sha256, [OutputFile(name, len(data))], receipts)
+        output = survey_of_bytes(name, data)
+        receipts = await self._store(output.request(key), data, earlier)
+        return Stored(len(data), output.sha256, output.files, receipts)
 
     async def store_files(
         self,
@@ -294,10 +294,10 @@ class StorageClient:
         known: Survey | None = None,
     ) -> Stored:
         """As `store`, for files under `folder`. Raises Corrupt if they change meanwhile."""
-        sha256, files, data = known or await waits.in_thread(partial(survey, folder, names))
-        size = sum(file.size for file in files)
-        body = data if size <= SMALL_BYTES else [folder / name for name in names]
-        return Stored(size, sha256, files, await self._store(key, size, sha256, body, earlier))
+        output = known or await waits.in_thread(partial(survey, folder, names))
+        paths = [folder / name for name in names] if output.size > SMALL_BYTES else []
+        receipts = await self._store(output.request(key), paths, earlier)
+        return Stored(output.size, output.sha256, output.files, receipts)
 
     def url_of(self, node: str) -> str:
         return self._urls.get(node, "")
@@ -524,14 +524,9 @@ class StorageClient:
         return Unavailable(f"an input from {source.node} was damaged on the way")
 
     async def _store(
-        self,
-        key: OutputKey,
-        size: int,
-        sha256: bytes,
-        body: bytes | list[Path],
-        earlier: Sequence[Receipt],
+        self, put: wire.PutOutput, body: bytes | list[Path], earlier: Sequence[Receipt]
     ) -> list[Receipt]:
-        receipts: list[Receipt] = []
+        key, size, receipts = put.key, put.size, list[Receipt]()
         holders = [receipt.node for receipt in earlier]
         misses = _Misses({}, Unavailable("too few storage nodes are up"))
         pause_s = RETRY.first_s
@@ -545,7 +540,7 @@ class StorageClient:
                         tell(key, None)
                 else:
                     names = self._choose([r.node for r in receipts], holders, misses.unfit)
-                puts = [self._put(name, key, size, sha256, body, name in holders) for name in names]
+                puts = [self._put(name, put, body, name in holders) for name in names]
                 receipts += await self._answers(names, puts, misses)
             finally:
                 for name in asked and set(asked) - {receipt.node for receipt in receipts}:
@@ -648,23 +643,18 @@ class StorageClient:
         return [node for node in self._nodes.values() if node.writable or node.accepting]
 
     def _put(
-        self,
-        node: str,
-        key: OutputKey,
-        size: int,
-        sha256: bytes,
-        body: bytes | list[Path],
-        held: bool,
+        self, node: str, put: wire.PutOutput, body: bytes | list[Path], held: bool
     ) -> asyncio.Future[wire.Reply]:
-        if isinstance(body, bytes) and size <= SMALL_BYTES:
-            reply = self._ask(node, wire.PutOutput(key, size, sha256, body))
+        """`body` is sent only for a large output."""
+        key, sha256 = put.key, put.sha256
+        if put.size <= SMALL_BYTES:
+            reply = self._ask(node, put)
             return asyncio.create_task(self._or_held(reply, node, key, sha256)) if held else reply
 
         async def upload() -> wire.Reply:
             if held:
                 with contextlib.suppress(NotFound, Corrupt):
                     return await self._request(node, wire.CheckOutput(key, sha256))
-            put = wire.PutOutput(key, size, sha256)
             return await self._stream(node, partial(Call.upload, request=put, body=body))
 
         return asyncio.create_task(upload())

@@ -267,23 +267,23 @@ class Outputs:
             with FileIO(draft, "x+") as file:
                 got_bytes = await source(streams.PacedSink(file, digest, size))
                 await waits.in_thread(partial(os.fsync, file.fileno()))
-            commit(got_bytes, digest.digest(), verdict.put_nowait)
+            commit((got_bytes, digest.digest()) == (size, sha256), verdict.put_nowait)
             if refusal := await verdict.get():
                 raise refusal
 
     @contextlib.contextmanager
     def drafting(
         self, key: OutputKey, size: int, sha256: bytes, *, new: bool
-    ) -> Iterator[tuple[str, Callable[[int, bytes, Done], None]]]:
+    ) -> Iterator[tuple[str, Callable[[bool, Done], None]]]:
         """Set room aside for a large output. Gives a path at which to write and fsync it, and a
-        call that is told the size and the SHA-256 of what came, and begins to store it.
+        call that is told whether what came has the right size and checksum, and begins to store it.
         """
         if size <= SMALL_BYTES:
             raise BadInput(f"an output of up to {SMALL_BYTES} bytes must come with its request")
         draft = f"{self.layout.pending}/{key.attempt}.{next(self._draft_numbers)}"
 
-        def commit(got_bytes: int, got_sha256: bytes, done: Done) -> None:
-            if (got_bytes, got_sha256) != (size, sha256):
+        def commit(is_sound: bool, done: Done) -> None:
+            if not is_sound:
                 raise _corrupt(key)
             output = Output(key.attempt, key.campaign, key.task, size, sha256, None)
             self._large.add((output, draft), 0, done)

@@ -165,7 +165,7 @@ class StreamServer:
             came = await self._run(pipe, create, _GO_AHEAD, fill, steps.sync())
             if came.error:
                 raise came.error
-            commit(came.size, came.sha256, verdict.give)
+            commit((came.size, came.adler32) == (size, put.adler32), verdict.give)
             await self._await(pipe, verdict)
 
     async def _await(self, pipe: Pipe, verdict: _Verdict) -> None:

@@ -6,12 +6,14 @@ from pathlib import Path
 from typing import NamedTuple
 
 from carousel import streams
+from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import OutputFile
-from carousel.storage.wire import SMALL_BYTES
+from carousel.storage.wire import SMALL_BYTES, PutOutput
 
 
 class Survey(NamedTuple):
     sha256: bytes
+    adler32: int  # from the same pass, so it proves that the nodes get the bytes that were hashed
     files: list[OutputFile]
     data: bytes  # all of it, if it is small
 
@@ -19,20 +21,33 @@ class Survey(NamedTuple):
     def size(self) -> int:
         return sum([file.size for file in self.files])
 
+    def request(self, key: OutputKey) -> PutOutput:
+        """Return the request that stores the output."""
+        data = self.data if (size := self.size) <= SMALL_BYTES else b""
+        return PutOutput(key, size, self.sha256, data, self.adler32)
+
+
+def survey_of_bytes(name: str, data: bytes) -> Survey:
+    (checksum := streams.Adler32()).update(data)
+    return Survey(
+        hashlib.sha256(data).digest(), checksum.value, [OutputFile(name, len(data))], data
+    )
+
 
 def survey(folder: Path | str, names: Sequence[str]) -> Survey:
     """It blocks."""
-    whole = hashlib.sha256()
+    whole, checksum = hashlib.sha256(), streams.Adler32()
     files, kept, total_bytes = [], [], 0
     for name in names:
         own = hashlib.sha256() if len(names) > 1 else None
         before_bytes = total_bytes
         for piece in streams.pieces_of(f"{folder}/{name}"):
             whole.update(piece)
+            checksum.update(piece)
             if own:
                 own.update(piece)
             total_bytes += len(piece)
             if total_bytes <= SMALL_BYTES:
                 kept.append(piece)
         files.append(OutputFile(name, total_bytes - before_bytes, own.digest() if own else b""))
-    return Survey(whole.digest(), files, b"".join(kept))
+    return Survey(whole.digest(), checksum.value, files, b"".join(kept))

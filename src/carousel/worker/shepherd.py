@@ -147,7 +147,7 @@ class Shepherd:
             folder.leave_only_output(begin.folder)
             return send(orders.Made(output, [], resident_bytes, *facts))
         names = [name for name, _ in targets]
-        send(orders.Made(Survey(output.sha256, output.files, b""), names, resident_bytes, *facts))
+        send(orders.Made(output._replace(data=b""), names, resident_bytes, *facts))
         folder.leave_only_output(begin.folder)
         key = OutputKey(attempt.campaign, attempt.task, attempt.attempt)
         self._store(orders.Store(key, values.output, output, targets))

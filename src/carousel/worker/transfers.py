@@ -61,13 +61,11 @@ class Transfers:
         self, key: OutputKey, folder: str, output: Survey, targets: list[Target]
     ) -> list[wire.Reply]:
         """Give a reply for each node, as far as the first that fails."""
-        size, replies = output.size, list[wire.Reply]()
-        small = size <= wire.SMALL_BYTES
-        request = wire.PutOutput(key, size, output.sha256, output.data if small else b"")
+        size, request, replies = output.size, output.request(key), list[wire.Reply]()
         with contextlib.suppress(CarouselError), self._calls(targets) as calls:
             for call in calls:
                 call.tell(request)
-            if not small:
+            if size > wire.SMALL_BYTES:
                 # Both hold room before either gets a byte: a lone copy would keep others waiting.
                 for call in calls:
                     call.reply()
