@@ -233,3 +233,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [shared-inputs](shared-inputs.md) | Shared inputs with default settings |
 | [tasks-that-share-a-file](tasks-that-share-a-file.md) | Tasks that share a file go to one worker |
 | [serpentine-bound](serpentine-bound.md) | A bound on serpentine tape |
+| [one-pass-of-sha-256](one-pass-of-sha-256.md) | An output is hashed once |
