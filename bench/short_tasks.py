@@ -1,0 +1,187 @@
+#!/usr/bin/env python3
+"""The job of realjob.py on small files, with TLS, for several payloads in turn on one cluster.
+
+    short_tasks.py FOLDER [--files 20000] [--file-mb 0.5] [--payloads command function] [--waits]
+
+Every output's SHA-256 in the catalog is compared with the expected one. Two storage nodes have
+checked that sum against the bytes. Prints a line for each payload: the files a second, and the
+CPU-ms that each kind of process spent on a file. `--waits` adds the time that a campaign of one
+task takes on the idle cluster, and one of 64 tasks.
+"""
+
+import argparse
+import contextlib
+import csv
+import json
+import os
+import random
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import realjob
+from realjob import carousel
+
+from carousel.client import Client
+from carousel.protocol.commands import Limit
+
+FUNCTION = 'function = "job:{}"\nsend = ["job.py"]'
+PAYLOADS = {
+    "command": f"command = {json.dumps(realjob.PAYLOAD)}",
+    "script": "script = 'cat {input} | tail -c $(($(wc -c < {input}) / 10)) > {output}/tail'",
+    "function": FUNCTION.format("tail"),
+    "numpy": FUNCTION.format("with_numpy"),
+    "uneven": FUNCTION.format("uneven"),
+}
+FUNCTIONS = """
+def with_numpy(task):
+    import numpy
+    data = numpy.fromfile(task.input, "u1")
+    task.count(ones=int((data == 1).sum()))
+    data[len(data) - len(data) // 10 :].tofile(task.output / "tail")
+
+def uneven(task):  # one task in 500 is slow, and one first attempt in 500 crashes
+    import os, time
+    if (lot := task.input.stat().st_size % 500) == 0:
+        time.sleep(1)
+    elif lot == 1 and not os.path.exists(mark := f"{os.environ['MARKS']}/{task.input.name}"):
+        open(mark, "w").close()
+        os.abort()
+    tail(task)
+"""
+PARTS = {
+    "worker": "worker",
+    "worker's child's child": "shepherds",
+    "worker's child's child's reaped": "payloads",
+    "worker's child's child's child": "payloads",
+    "storage": "node loops",
+    "storage's other threads": "node threads",
+}
+
+
+def submit(folder: Path, name: str, payload: str, inputs: list[str]) -> None:
+    (folder / f"{name}.txt").write_text("".join(f"/raw/{file}\n" for file in inputs))
+    spec = f'name = "{name}"\n{PAYLOADS[payload]}\ninputs.list = "{name}.txt"\n'
+    (folder / f"{name}.toml").write_text(spec + f'env.MARKS = "{folder}/marks"\n')
+    carousel(folder, "submit", f"{name}.toml")
+
+
+def time_campaigns(client: Client, names: list[str], every_s: float) -> float:
+    """Let the drives move, and return the seconds until these campaigns have ended."""
+    began = time.monotonic()
+    client.command(Limit(drives=24))
+    while not all(c.ended for c in client.status().campaigns if c.name in names):
+        if time.monotonic() > began + 300:
+            sys.exit("the campaigns have not ended")
+        time.sleep(every_s)
+    seconds = time.monotonic() - began
+    client.command(Limit(drives=0))  # until all of the next are in, so that a file is read once
+    return seconds
+
+
+def check(folder: Path, name: str, inputs: list[str], files: dict[str, tuple]) -> None:
+    carousel(folder, "outputs", name, "--manifest", f"{name}.csv")
+    with open(folder / f"{name}.csv") as manifest:
+        sums = [(Path(row["task"]).name, row["sha256"]) for row in csv.DictReader(manifest)]
+    if sorted(sums) != [(file, files[file][1]) for file in inputs]:
+        sys.exit(f"wrong outputs in {name}")
+
+
+@contextlib.contextmanager
+def profiling(folder: Path, path: str | None) -> Iterator[None]:
+    """Record for account.py."""
+    if not path:
+        yield
+        return
+    pids = {pid for _, pid in realjob.cpu_seconds(folder)[1]}
+    words = ["perf", "record", "-q", "-g", "-F", "499", "-e", "cpu-clock", "-o", path, "-p"]
+    perf = subprocess.Popen([*words, ",".join(pids)])
+    yield
+    threads = realjob.cpu_seconds(folder)[1]
+    kinds = {pid: PARTS.get(kind, kind) for kind, pid in threads if not kind.endswith(("s", "d"))}
+    Path(path + ".kinds").write_text(json.dumps(kinds))
+    perf.send_signal(signal.SIGINT)
+    perf.wait()
+
+
+def job(folder: Path, client: Client, payload: str, files: dict, options: argparse.Namespace) -> str:
+    draw, shares = random.Random(options.seed), realjob.CAMPAIGNS.items()
+    read = {f"{payload}-{x}": [f for f in files if draw.random() < share] for x, share in shares}
+    for name, inputs in read.items():
+        submit(folder, name, payload, inputs)
+    with profiling(folder, options.perf):
+        before = realjob.cpu_seconds(folder)
+        seconds = time_campaigns(client, list(read), 0.1)
+        kinds, threads = (x - y for x, y in zip(realjob.cpu_seconds(folder), before, strict=True))
+    for name, inputs in read.items():
+        check(folder, name, inputs, files)
+    parts = Counter({kind: kinds[kind] for kind in ("tape", "coordinator")})
+    for (kind, _), used_s in threads.items():
+        if kind in PARTS:
+            parts[PARTS[kind]] += used_s
+    costs = ", ".join(f"{x} {1e3 * used_s / len(files):.2f}" for x, used_s in sorted(parts.items()))
+    total = f"{1e3 * kinds.total() / len(files):.1f} ms ({costs})"
+    rate = f"{len(files) / seconds:.0f} files/s"
+    return f"{payload}: {rate} for {seconds:.1f} s on {kinds.total() / seconds:.1f} cores, {total}"
+
+
+def waits(folder: Path, client: Client, payload: str, files: dict, count: int) -> str:
+    times_s = []
+    for turn in range(5):
+        inputs = list(files)[turn * count : (turn + 1) * count]
+        submit(folder, name := f"{payload}-{count}-{turn}", payload, inputs)
+        times_s.append(time_campaigns(client, [name], 0.01))
+        check(folder, name, inputs, files)
+    return f"{payload} x {count}: median {statistics.median(times_s):.2f} s, most {max(times_s):.2f}"
+
+
+def run(folder: Path, options: argparse.Namespace) -> None:
+    mean_bytes, draw = options.file_mb * 1e6, random.Random(options.seed)
+    files = realjob.write_files(folder / "raw", options.files * mean_bytes, mean_bytes, draw)
+    cap = sum(size for size, _ in files.values()) // 4
+    site = ["--cap", f"{cap}B", "--storage", options.storage, "--slots", options.slots, "--tls"]
+    carousel(folder, "init", *site, "--drives", 24, "--time-scale", 1000, "--port", 0)
+    carousel(folder, "library", "ingest", "raw")
+    realjob.remove_files(folder / "raw")
+    carousel(folder, "up")
+    carousel(folder, "inventory", "add", "cluster/raw.csv")
+    (folder / "job.py").write_text(realjob.FUNCTION + FUNCTIONS)
+    (folder / "marks").mkdir()
+    with Client(folder / "cluster") as client:
+        client.command(Limit(drives=0))
+        for payload in options.payloads:
+            print(job(folder, client, payload, files, options), flush=True)
+            for count in (1, 64) * options.waits:
+                print(waits(folder, client, payload, files, count), flush=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
+    parser.add_argument("folder", type=Path, help="made, and removed at the end")
+    parser.add_argument("--files", type=int, default=20_000, help="about so many")
+    parser.add_argument("--file-mb", type=float, default=0.5)
+    parser.add_argument("--payloads", nargs="+", choices=PAYLOADS, default=["command", "function"])
+    parser.add_argument("--storage", type=int, default=6)
+    parser.add_argument("--slots", type=int, default=32)
+    parser.add_argument("--waits", action="store_true")
+    parser.add_argument("--perf", help="a file for `perf record` of the last payload")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
+    options = parser.parse_args()
+    folder = options.folder.resolve()
+    (folder / "scratch").mkdir(parents=True)
+    os.environ["TMPDIR"] = str(folder / "scratch")
+    try:
+        run(folder, options)
+    finally:
+        subprocess.run(["carousel", "down"], cwd=folder, capture_output=True, check=False)
+        shutil.rmtree(folder)
+
+
+if __name__ == "__main__":
+    main()
