@@ -88,9 +88,12 @@ def time_campaigns(client: Client, names: list[str], every_s: float) -> float:
 def check(folder: Path, name: str, inputs: list[str], files: dict[str, tuple]) -> None:
     carousel(folder, "outputs", name, "--manifest", f"{name}.csv")
     with open(folder / f"{name}.csv") as manifest:
-        sums = [(Path(row["task"]).name, row["sha256"]) for row in csv.DictReader(manifest)]
+        sums = [
+            (Path(row["inputs"].strip('["]')).name, row["sha256"])
+            for row in csv.DictReader(manifest)
+        ]
     if sorted(sums) != [(file, files[file][1]) for file in inputs]:
-        sys.exit(f"wrong outputs in {name}")
+        sys.exit(f"wrong outputs in {name}: {sums[:1]}")
 
 
 @contextlib.contextmanager
@@ -110,7 +113,9 @@ def profiling(folder: Path, path: str | None) -> Iterator[None]:
     perf.wait()
 
 
-def job(folder: Path, client: Client, payload: str, files: dict, options: argparse.Namespace) -> str:
+def job(
+    folder: Path, client: Client, payload: str, files: dict, options: argparse.Namespace
+) -> str:
     draw, shares = random.Random(options.seed), realjob.CAMPAIGNS.items()
     read = {f"{payload}-{x}": [f for f in files if draw.random() < share] for x, share in shares}
     for name, inputs in read.items():
@@ -138,7 +143,9 @@ def waits(folder: Path, client: Client, payload: str, files: dict, count: int) -
         submit(folder, name := f"{payload}-{count}-{turn}", payload, inputs)
         times_s.append(time_campaigns(client, [name], 0.01))
         check(folder, name, inputs, files)
-    return f"{payload} x {count}: median {statistics.median(times_s):.2f} s, most {max(times_s):.2f}"
+    return (
+        f"{payload} x {count}: median {statistics.median(times_s):.2f} s, most {max(times_s):.2f}"
+    )
 
 
 def run(folder: Path, options: argparse.Namespace) -> None:
@@ -146,6 +153,7 @@ def run(folder: Path, options: argparse.Namespace) -> None:
     files = realjob.write_files(folder / "raw", options.files * mean_bytes, mean_bytes, draw)
     cap = sum(size for size, _ in files.values()) // 4
     site = ["--cap", f"{cap}B", "--storage", options.storage, "--slots", options.slots, "--tls"]
+    site += ["--coordinators", options.coordinators]
     carousel(folder, "init", *site, "--drives", 24, "--time-scale", 1000, "--port", 0)
     carousel(folder, "library", "ingest", "raw")
     realjob.remove_files(folder / "raw")
@@ -168,6 +176,7 @@ def main() -> None:
     parser.add_argument("--file-mb", type=float, default=0.5)
     parser.add_argument("--payloads", nargs="+", choices=PAYLOADS, default=["command", "function"])
     parser.add_argument("--storage", type=int, default=6)
+    parser.add_argument("--coordinators", type=int, default=3)
     parser.add_argument("--slots", type=int, default=32)
     parser.add_argument("--waits", action="store_true")
     parser.add_argument("--perf", help="a file for `perf record` of the last payload")

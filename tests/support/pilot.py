@@ -68,7 +68,7 @@ class Pilot:
         return [ended for ended in items if ended.cause != SURPLUS]
 
 
-async def _stage(site, leader):
+async def stage(site, leader):
     hellos = await until(lambda: len(found := leader.of(StorageHello)) == 3 and found)
     leader.broadcast(SetShare(10**8))
     leader.broadcast(Barrier(1))
@@ -97,7 +97,7 @@ async def pilot(site, tmp_path, wrapper, flags):
         leader = await stack.enter_async_context(fake_leader(site))
         for name in ("s1", "s2", "s3"):
             await stack.enter_async_context(running(node.run(site, name, site.data(name))))
-        directory = await _stage(site, leader)
+        directory = await stage(site, leader)
         options = ["--cluster", site.folder, "--slots", "1", "--scratch", tmp_path / "scratch"]
         command = [*wrapper, sys.executable, "-m", "carousel", "worker", *options, *flags]
         process = await asyncio.create_subprocess_exec(*command, start_new_session=True)

@@ -25,7 +25,7 @@
 enum { SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME };
 /* Troubles. A positive one is a file's errno. */
 enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5 };
-enum { VERSION = 4, MOST_STEPS = 6, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+enum { VERSION = 5, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
 /* So many bytes of TLS records are read at once, in a stream that is longer than the least. */
 enum { GATHERED_BYTES = 1 << 17, LEAST_GATHERED_BYTES = 1 << 17, MOST_RECORD_BYTES = 19 << 10 };
 enum { SPACE_BYTES = CACHED_BYTES + GATHERED_BYTES };
@@ -249,6 +249,7 @@ static int take_step(Runner *r, Step *step) {
     case FRAME:
         return read_frame(r, step);
     case OPEN:
+        close_file(r);
         return open_file(r, step);
     case TAKE:
         r->file = (int)step->number;
@@ -256,6 +257,7 @@ static int take_step(Runner *r, Step *step) {
     case SEND_FILE:
         return send_file(r, step);
     case CREATE:
+        close_file(r);
         r->file = open(r->created = step->data, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666);
         return (r->owns_file = r->file >= 0) ? 0 : errno;
     case POUR:

@@ -1,4 +1,4 @@
-"""The steps of an errand: work that blocks on one line and one file. See errands.py.
+"""The steps of an errand: work that blocks on one line, and one file at a time. See errands.py.
 
 A step is a kind, some bytes, a size and a number. _errands.c and walk.py take them.
 """
@@ -61,6 +61,10 @@ def read(space: memoryview) -> Step:
     return READ, space, 0, 0
 
 
+def fill(space: memoryview) -> Step:
+    return FILL, space, 0, 0
+
+
 def frame(space: memoryview, if_soon: bool = False) -> Step:
     """Read a length, and so many bytes if they fit. `if_soon` gets nothing, with no error, if the
     line ends or no frame begins within one tick of its timeout.
@@ -85,7 +89,7 @@ def create(path: str, size_bytes: int) -> Step:
     return CREATE, os.fsencode(path), size_bytes, 0
 
 
-def pour(start: bytes, size_bytes: int, adler32: int = 1) -> Step:
+def pour(start: bytes | memoryview, size_bytes: int, adler32: int = 1) -> Step:
     """Write so many bytes to the file: those of `start`, and the rest from the line."""
     return POUR, start, size_bytes, adler32
 

@@ -39,6 +39,8 @@ class _Walk:
             self.files.close()
             self.size = line.recv_into(memoryview(data))
             _require(self.size > 0, steps.HUNG_UP)
+        elif kind == steps.FILL:
+            line.fill(memoryview(data))
         elif kind == steps.FRAME:
             self.size = line.read_frame(memoryview(data), bool(number))
         elif kind == steps.OPEN:

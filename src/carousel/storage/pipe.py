@@ -102,6 +102,9 @@ class Pipe:
         self._fill(space := memoryview(bytearray(size_bytes)))
         return space.tobytes()
 
+    def send_bytes(self, data: bytes) -> None:
+        self._send(data)
+
     def send_piece(self, data: bytes | memoryview) -> None:
         """An upload is pieces, each after its length, and an empty one is its end."""
         self.announce_piece(len(data))

@@ -10,6 +10,7 @@ import math
 import os
 from collections.abc import Coroutine
 from contextlib import suppress
+from functools import partial
 from io import FileIO
 from socket import SHUT_WR
 from typing import Any, NoReturn, TypeVar
@@ -20,6 +21,7 @@ from carousel.net.errands import Errands
 from carousel.net.line import Broken
 from carousel.net.steps import Outcome, Step
 from carousel.storage import disk, probe, wire
+from carousel.storage.batch_streams import BatchServer
 from carousel.storage.buffer import Buffer
 from carousel.storage.meter import Meter
 from carousel.storage.output_index import Output
@@ -70,6 +72,7 @@ class StreamServer:
     ) -> None:
         self._buffer, self._outputs, self._probes = buffer, outputs, probes
         self._vetting, self._meter, self._errands = vetting, meter, errands
+        self._batches = BatchServer(buffer, outputs)
         self._loop = asyncio.get_running_loop()
         self._receipt = steps.send(framed(receipt))
         self._downloads = asyncio.Semaphore(MAX_DOWNLOADS)
@@ -138,6 +141,11 @@ class StreamServer:
         """Serve a request, and say whether a receipt is due."""
         if isinstance(request, wire.PutOutput):
             await self._store(pipe, request)
+        elif isinstance(request, wire.PutOutputs):
+            await self._batches.store(partial(self._run, pipe), request)
+        elif isinstance(request, wire.GetCopies):
+            await self._batches.send_copies(partial(self._run, pipe), request)
+            return False
         elif isinstance(request, Get):
             await self._download(pipe, request)
             return False

@@ -34,8 +34,8 @@ def survey_of_bytes(name: str, data: bytes) -> Survey:
     )
 
 
-def survey(folder: Path | str, names: Sequence[str]) -> Survey:
-    """It blocks."""
+def survey(folder: Path | str, names: Sequence[str], kept_bytes: int = SMALL_BYTES) -> Survey:
+    """Read and hash the files. An output of up to `kept_bytes` comes with its data."""
     whole, checksum = hashlib.sha256(), streams.Adler32()
     files, kept, total_bytes = [], [], 0
     for name in names:
@@ -47,7 +47,7 @@ def survey(folder: Path | str, names: Sequence[str]) -> Survey:
             if own:
                 own.update(piece)
             total_bytes += len(piece)
-            if total_bytes <= SMALL_BYTES:
+            if total_bytes <= kept_bytes:
                 kept.append(piece)
         files.append(OutputFile(name, total_bytes - before_bytes, own.digest() if own else b""))
     return Survey(whole.digest(), checksum.value, files, b"".join(kept))

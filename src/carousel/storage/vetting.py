@@ -20,6 +20,7 @@ MAY_ASK: dict[Role, tuple[type, ...]] = {
     "worker": (wire.PutOutput, wire.FindCopy, wire.HoldRoom, *_READ_ALL),
     "operator": _READ_OUTPUTS,
 }
+MAY_ASK["worker"] += wire.GetCopies, wire.PutOutputs
 _ALL_MAY_ASK = (wire.Probe, wire.IsBusy, wire.Lap, wire.Ping)
 
 
@@ -35,6 +36,8 @@ class Vetting:
             raise Forbidden(f"the {role} token may not ask for {type(request).__name__}")
         if isinstance(request, wire.GetOutput) and role == "worker" and not request.sha256:
             raise Forbidden("the worker token reads only the outputs that are its tasks' inputs")
+        for put in request.outputs if isinstance(request, wire.PutOutputs) else ():
+            self.check(put, role)
         key: OutputKey | None = getattr(request, "key", None)
         if key and not 0 <= key.campaign | key.task | key.attempt <= MAX_ID:
             raise BadInput(f"{key} is out of range")

@@ -18,6 +18,7 @@ FRAME_BYTES = 1024 * 1024  # a batch is sent once it holds this much
 MAX_FRAME_BYTES = 4 * FRAME_BYTES
 ITEM_BYTES = 256  # what a request or a reply weighs in a batch, beside its data
 MAX_LAP_BYTES = 8 << 20
+MAX_BATCH_FILES, MAX_BATCH_BYTES = 32, 4 << 20  # in a stream for many; the bytes are of outputs
 
 BATCH_PATH = "/v1/transfers"
 CLOSE_IF_IDLE = -1  # the number of a reply to no request: the node needs the channel's room
@@ -116,6 +117,18 @@ class PutOutput(_Request):
     adler32: int = 0
 
 
+class GetCopies(_Request):
+    """Each is answered in turn, by a refusal or by a reply and its bytes. See batch_streams.py."""
+
+    copies: Annotated[list[Number], msgspec.Meta(min_length=1, max_length=MAX_BATCH_FILES)]
+
+
+class PutOutputs(_Request):
+    """Their bytes follow the first reply, one output after another. The second is a receipt."""
+
+    outputs: Annotated[list[PutOutput], msgspec.Meta(min_length=1, max_length=MAX_BATCH_FILES)]
+
+
 class HoldRoom(_Request):
     """Set room aside for an output that is about to come, for a minute. No size gives it back."""
 
@@ -169,7 +182,8 @@ Request = (
 )  # fmt: skip
 StreamRequest = (
     GetCopy | FindCopy | PutOutput | HoldRoom | GetOutput | CheckCopy | CheckOutput | Lap
-)
+    | GetCopies | PutOutputs
+)  # fmt: skip
 
 
 class Opening(msgspec.Struct, array_like=True):

@@ -7,8 +7,8 @@ import os
 import tempfile
 import time
 from collections import deque
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import AsyncExitStack
+from collections.abc import Awaitable, Callable, Mapping, Sequence
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 
@@ -25,6 +25,7 @@ from carousel.storage.call import Access
 from carousel.storage.client import SMALL_BYTES, StorageClient, Stored
 from carousel.waits import in_thread
 from carousel.worker import endings, orders, spares
+from carousel.worker.batching import Batching
 from carousel.worker.folder import remove_all, spare_of
 from carousel.worker.function import home_of
 from carousel.worker.job import Job, NoResult, Output
@@ -44,6 +45,9 @@ IDLE_FRACTION = 0.1  # of the worker's memory, for idle processes of other funct
 MOST_PAYLOADS = 256
 
 log = logging.getLogger(__name__)
+
+_Produced = tuple[orders.Made, list[Receipt]]
+_Produce = Callable[[Job, str, StorageClient], Awaitable[_Produced]]
 
 
 class CommandRunner:
@@ -73,6 +77,7 @@ class CommandRunner:
         processes.on_gone, processes.on_growth = self._shepherd_is_gone, self.guard.look_now
         self._token = self._give_access(site) if site else str
         self._staging = Staging(Path(root), cache_bytes)
+        self._batching = Batching(self._staging.is_simple)
         self._sent = site and SentFiles(site, Path(root))
         self._spares = spares.Spares(self._discard)
         self._idle_bytes = IDLE_FRACTION * memory_bytes
@@ -119,23 +124,24 @@ class CommandRunner:
         return self._processes.shed(0)
 
     async def run(self, job: Job, storage: StorageClient) -> Output:
-        folder, stored = next(self._folders), None
+        return await self._complete(job, next(self._folders), storage, self._produce)
+
+    async def _complete(
+        self, job: Job, folder: str, storage: StorageClient, produce: _Produce
+    ) -> Output:
+        stored = None
         try:
             try:
-                async with AsyncExitStack() as holds:
-                    made, receipts = await self._produce(job, folder, storage, holds)
+                made, receipts = await produce(job, folder, storage)
             except BaseException:
                 if job.shepherd:
                     await job.shepherd.stop()
                 raise
             finally:
                 job.shepherd = job.on_slot = None
-            output = made.output
-            store = partial(_store_again, storage, job, folder, made)
-            if len(receipts) == len(made.storing) > 0:
-                stored = Stored(output.size, output.sha256, output.files, receipts)
-            else:
-                stored = await store(receipts, known=not made.storing)
+            stored = _stored(made, receipts) or await _store_again(
+                storage, job, folder, made, receipts, known=True
+            )
         except BadInput as error:
             raise NoResult("failed", "bad command", str(error)) from error
         except UnfitFolder as error:
@@ -146,9 +152,15 @@ class CommandRunner:
         finally:
             if stored is None:
                 await self._remove([folder, spare_of(folder)])
-        if stored.sha256 != output.sha256:
+        if stored.sha256 != made.output.sha256:
             self._discard(folder)
             raise NoResult("worker", "the output changed on the worker's disk")
+        return self._output(job, folder, storage, made, stored)
+
+    def _output(
+        self, job: Job, folder: str, storage: StorageClient, made: orders.Made, stored: Stored
+    ) -> Output:
+        store = partial(_store_again, storage, job, folder, made)
         return Output(stored, store, partial(self._discard, folder), made.measures, made.handled)
 
     async def close(self) -> None:
@@ -166,39 +178,122 @@ class CommandRunner:
         return time.monotonic() < self._began[0] + BUSY_S
 
     async def _produce(
-        self, job: Job, folder: str, storage: StorageClient, holds: AsyncExitStack
-    ) -> tuple[orders.Made, list[Receipt]]:
-        """Give the output, and the receipts that its shepherd could get at the first try."""
+        self, job: Job, folder: str, storage: StorageClient, begin: orders.Begin | None = None
+    ) -> _Produced:
+        """Return the output, and the receipts that its shepherd could get at the first try.
+
+        With `begin`, the job has a shepherd already, which has been given that.
+        """
         self._began.append(time.monotonic())
-        begin = orders.Begin(job.attempt, folder, [], token=self._token(), terse=self._is_busy)
-        while True:
-            shepherd = await self._begin(job, begin, storage, holds)
-            while isinstance(message := await shepherd.next(), orders.Fetched | orders.Freed):
-                if isinstance(message, orders.Freed):
-                    job.free_slot()
-                elif message.paths:
-                    self._staging.note_lacking(job.attempt.inputs, begin.sources or [], message)
-                    await supply(job.attempt.inputs, storage, message)
-                    shepherd.send(orders.Supplied())
-                job.fetched = True
-            if isinstance(message, orders.Made):
-                break
-            await shepherd.stop()
-            begin = orders.Begin(job.attempt, folder, token=self._token())
-        await holds.aclose()
-        job.fetched, shepherd.resident_bytes = True, message.resident_bytes
-        if shepherd.function:
-            light = 0 < message.resident_bytes < LIGHT_BYTES
-            (self._light.add if light else self._light.discard)(job.payload.campaign)
+        async with AsyncExitStack() as holds:
+            if not (begin and (shepherd := job.shepherd)):
+                begin = orders.Begin(job.attempt, folder, [], terse=self._is_busy)
+                shepherd = await self._begin(job, begin, storage, holds)
+            if begin.followers and (produced := await self._lead(job, shepherd, begin, storage)):
+                return produced
+            while not (made := await self._follow(job, shepherd, begin, storage)):
+                await shepherd.stop()
+                begin = orders.Begin(job.attempt, folder)
+                shepherd = await self._begin(job, begin, storage, holds)
+        self._note(job, shepherd, made)
         job.free_slot()
         if job.attempt.inputs[0].size >= spares.LEAST_BYTES:
             self._spares.add(spare_of(folder))
-        receipts = await self._receipts(job, shepherd, folder, message, storage)
-        if len(shepherd.payloads) < MOST_PAYLOADS:
-            self._processes.put_back(shepherd)
-        else:
-            shepherd.send(orders.Leave())
-        return message, receipts
+        if not made.storing and made.output.size > SMALL_BYTES and (targets := storage.targets()):
+            shepherd.send(orders.Store(job.key, f"{folder}/out", made.output, targets))
+            made.storing = [name for name, _ in targets]
+        return made, await self._receipts(shepherd, made.storing, storage)
+
+    async def _follow(
+        self, job: Job, shepherd: Shepherd, begin: orders.Begin, storage: StorageClient
+    ) -> orders.Made | None:
+        """Return what the shepherd makes of the attempt, or None if it declines."""
+        while isinstance(message := await shepherd.next(), orders.Fetched | orders.Freed):
+            if isinstance(message, orders.Freed):
+                job.free_slot()
+            elif message.paths:
+                self._staging.note_lacking(job.attempt.inputs, begin.sources or [], message)
+                await supply(job.attempt.inputs, storage, message)
+                shepherd.send(orders.Supplied())
+            job.fetched = True
+        return message if isinstance(message, orders.Made) else None
+
+    def _note(self, job: Job, shepherd: Shepherd, made: orders.Made) -> None:
+        job.fetched, shepherd.resident_bytes = True, made.resident_bytes
+        if shepherd.function:
+            light = 0 < made.resident_bytes < LIGHT_BYTES
+            (self._light.add if light else self._light.discard)(job.payload.campaign)
+        if not (made.has_imported and made.resident_bytes):
+            self._batching.note(job.payload, made.seconds, made.output.size)
+
+    async def _lead(
+        self, lead: Job, shepherd: Shepherd, begin: orders.Begin, storage: StorageClient
+    ) -> _Produced | None:
+        """Follow a batch to its end, and settle its followers. Return None if the lead goes on."""
+        folders = {attempt.attempt: folder for attempt, folder in begin.followers}
+        try:
+            ran = await shepherd.next()
+        except BaseException as error:
+            await shepherd.stop()
+            for folder in folders.values():
+                self._discard(folder)
+            if not isinstance(error, ChildProcessError):
+                raise
+            ran = None
+        if not isinstance(ran, orders.Ran):  # nothing tells which of the tasks has killed it
+            self._batching.suspect(lead.followers.values())
+            raise NoResult("returned", "the shepherd of its batch was killed")
+        self._end_batch(lead, shepherd, ran, folders, storage)
+        if ran.going_on == lead.attempt.attempt:
+            return None
+        receipts: list[Receipt] = []
+        try:
+            if ran.going_on is None:
+                lead.free_slot()
+                receipts = await self._receipts(shepherd, ran.storing, storage)
+        finally:
+            for number, job in list(lead.followers.items()):
+                made, folder = ran.made[number], folders[number]
+                if stored := _stored(made, receipts):
+                    lead.settle(job, self._output(job, folder, storage, made, stored))
+                else:
+                    produce = partial(_as_produced, made, receipts)
+                    lead.settle(job, partial(self._complete, job, folder, storage, produce))
+        return ran.made[lead.attempt.attempt], receipts
+
+    def _end_batch(
+        self,
+        lead: Job,
+        shepherd: Shepherd,
+        ran: orders.Ran,
+        folders: dict[int, str],
+        storage: StorageClient,
+    ) -> None:
+        """Settle the followers that have made nothing. One of them may take over the shepherd."""
+        now, jobs = time.monotonic(), {lead.attempt.attempt: lead} | lead.followers
+        for number, made in ran.made.items():
+            (job := jobs[number]).started, made.storing = now - made.seconds, ran.storing
+            self._note(job, shepherd, made)
+            self._began.append(now)
+        self._batching.suspect(jobs[number] for number in ran.lacking if number in jobs)
+        if ran.going_on is not None:
+            self._batching.note(lead.payload, orders.BATCH_S, 0)
+        for number, folder in reversed(folders.items()):
+            if number == ran.going_on:
+                job = jobs[number]
+                job.started, job.fetched, job.shepherd, lead.shepherd = now, True, shepherd, None
+                produce = partial(self._resume, orders.Begin(job.attempt, folder))
+                lead.settle(job, partial(self._complete, job, folder, storage, produce))
+            elif number not in ran.made:
+                self._discard(folder)
+                if number in jobs:
+                    lead.settle(jobs[number], None)
+
+    async def _resume(
+        self, begin: orders.Begin, job: Job, folder: str, storage: StorageClient
+    ) -> _Produced:
+        await asyncio.sleep(0)  # where a follower that is no longer wanted is cancelled
+        return await self._produce(job, folder, storage, begin)
 
     async def _begin(
         self, job: Job, begin: orders.Begin, storage: StorageClient, holds: AsyncExitStack
@@ -210,7 +305,7 @@ class CommandRunner:
         if not (shepherd := self._processes.idle_one(function)):
             self._processes.shed(self._idle_bytes)
             shepherd = await self._processes.new_one(function)
-        job.shepherd, is_first = shepherd, begin.sources is not None
+        job.shepherd, is_first, begin.token = shepherd, begin.sources is not None, self._token()
         sent = payload.sent if not (function and shepherd.payloads) else {}
         if shepherd.payloads.get(payload.campaign) != encoded:
             begin.payload = shepherd.payloads[payload.campaign] = encoded
@@ -223,6 +318,9 @@ class CommandRunner:
 
         if begin.terse and not sent and self._staging.is_simple(inputs):
             begin.sources = [self._staging.source(inputs[0], storage, payload.in_place)]
+            if job.queue and (shepherd.resident_bytes or not function):
+                job.queue.recruit(job, self._batching.followers)
+                begin.followers = [(x.attempt, next(self._folders)) for x in job.followers.values()]
             self._send(job, shepherd, begin, storage)
             return shepherd
         lent = []
@@ -240,7 +338,8 @@ class CommandRunner:
         self, job: Job, shepherd: Shepherd, begin: orders.Begin, storage: StorageClient
     ) -> None:
         if begin.terse:
-            begin.discarded, self._discarded[-2:] = self._discarded[-2:], []
+            count = 2 * (1 + len(begin.followers))
+            begin.discarded, self._discarded[-count:] = self._discarded[-count:], []
         if begin.sources:
             begin.spare = self._spares.take(job.attempt.inputs[0].size, spare_of(begin.folder))
         shepherd.send(begin)
@@ -248,25 +347,26 @@ class CommandRunner:
         for wanted, source in zip(job.attempt.inputs, begin.sources or (), strict=False):
             if source and source.url:
                 storage.lookout.watch(wanted.node, lambda: shepherd.heard != heard)
-        job.on_slot = lambda: shepherd.send(orders.Go(storage.targets(), job.gpus, self.guard.room))
+        job.on_slot = lambda: shepherd.send(
+            orders.Go(storage.targets(), job.gpus, self.guard.room, [*job.followers])
+        )
         if not job.is_ahead:
             job.on_slot()
 
     async def _receipts(
-        self, job: Job, shepherd: Shepherd, folder: str, made: orders.Made, storage: StorageClient
+        self, shepherd: Shepherd, nodes: list[str], storage: StorageClient
     ) -> list[Receipt]:
-        if not made.storing and made.output.size > SMALL_BYTES and (targets := storage.targets()):
-            shepherd.send(orders.Store(job.key, f"{folder}/out", made.output, targets))
-            made.storing = [name for name, _ in targets]
-        if not made.storing:
-            return []
-        with storage.storing_elsewhere(made.storing, shepherd.hang_up) as receipts:
-            try:
-                put = await shepherd.next()
-            except ChildProcessError:
-                return receipts
-            for name, reply in zip(made.storing, getattr(put, "replies", ()), strict=False):
-                receipts.append(Receipt(name, reply.incarnation))
+        """Wait while the shepherd stores on these nodes, if on any. It is then free."""
+        receipts: list[Receipt] = []
+        if nodes:
+            watched = storage.storing_elsewhere(nodes, shepherd.hang_up)
+            with watched as receipts, suppress(ChildProcessError):
+                replies = getattr(await shepherd.next(), "replies", ())
+                receipts += map(Receipt, nodes, [reply.incarnation for reply in replies])
+        if len(shepherd.payloads) < MOST_PAYLOADS:
+            self._processes.put_back(shepherd)
+        else:
+            shepherd.send(orders.Leave())
         return receipts
 
     def _encoded(self, payload: Payload) -> bytes:
@@ -305,6 +405,16 @@ class CommandRunner:
             log.warning("%s stays, with a mount or a file that cannot be removed", folder)
 
 
+def _stored(made: orders.Made, receipts: list[Receipt]) -> Stored | None:
+    """Return the output as stored, if its shepherd has got all the receipts."""
+    output, is_stored = made.output, len(receipts) == len(made.storing) > 0
+    return Stored(output.size, output.sha256, output.files, receipts) if is_stored else None
+
+
+async def _as_produced(made: orders.Made, receipts: list[Receipt], *_: object) -> _Produced:
+    return made, receipts
+
+
 async def _store_again(
     storage: StorageClient,
     job: Job,
@@ -313,6 +423,7 @@ async def _store_again(
     earlier: Sequence[Receipt],
     known: bool = False,
 ) -> Stored:
+    known &= made.output.size > SMALL_BYTES or made.output.size == len(made.output.data)
     names, output = [file.name for file in made.output.files], made.output if known else None
     return await storage.store_files(job.key, Path(folder, "out"), names, earlier, output)
 

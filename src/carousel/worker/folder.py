@@ -7,6 +7,7 @@ import os
 import stat
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Self
 
 import msgspec
 
@@ -14,7 +15,14 @@ from carousel import files, streams
 from carousel.errors import BadInput
 from carousel.protocol import attachments, counters
 from carousel.protocol.template import Template, Values
-from carousel.protocol.worker import MAX_EMPTY_FOLDERS_CHARACTERS, Input, Tree
+from carousel.protocol.worker import (
+    MAX_EMPTY_FOLDERS_CHARACTERS,
+    Attempt,
+    Input,
+    Payload,
+    Tree,
+    log_name,
+)
 from carousel.storage.survey import Survey, survey
 from carousel.worker import fullness, spares, writeback
 from carousel.worker.collect import collect, empty_output, files_under
@@ -87,6 +95,14 @@ class Expected(msgspec.Struct):
     logs: list[str]  # these go first in the output, and are no result
     may_have_no_file: bool
     may_have_no_byte: bool
+    kept_bytes: int  # an output of up to this size is returned with its data
+
+    @classmethod
+    def of(cls, attempt: Attempt, payload: Payload, required: list[str], kept_bytes: int) -> Self:
+        logs, allowed = [log_name(attempt.attempt)] * payload.keep_logs, payload.allow_empty_output
+        # An empty file is a fair result of empty inputs.
+        fair = allowed or not any(wanted.size for wanted in attempt.inputs)
+        return cls(required, logs, allowed, fair, kept_bytes)
 
 
 def take_output(
@@ -110,7 +126,7 @@ def take_output(
         logs = (f"{values.output}/{name}" for name in expected.logs)
         ours = (*values.inputs, values.inputs_file, f"{folder}/{SCRIPT_FILE}", *logs)
         raise empty_output(Path(folder), set(map(Path, ours)), log_tail)
-    output = survey(values.output, expected.logs + sorted(sizes))
+    output = survey(values.output, expected.logs + sorted(sizes), expected.kept_bytes)
     for place in lent:
         if os.path.realpath(spent := values.inputs[place]) == spent:  # and no file elsewhere
             with contextlib.suppress(OSError):

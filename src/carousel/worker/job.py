@@ -1,7 +1,7 @@
 """What passes between the worker and whatever runs its attempts."""
 
-from collections.abc import Awaitable, Callable, Sequence
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Literal, Protocol
 
 from carousel.protocol.storage import OutputKey
@@ -49,6 +49,9 @@ class Job:
     )  # for its runner to call, if only storing is left
     shepherd: "Shepherd | None" = None
     gpus: tuple[str, ...] = ()  # its own devices, from when it has a slot
+    queue: "Queue | None" = None  # the worker's, if the attempt may lead a batch
+    followers: "dict[int, Job]" = field(default_factory=dict)  # of its batch, until they settle
+    stopped: NoResult | None = None  # why it is no longer wanted
 
     @property
     def root(self) -> int | None:
@@ -58,6 +61,10 @@ class Job:
     @property
     def key(self) -> OutputKey:
         return OutputKey(self.attempt.campaign, self.attempt.task, self.attempt.attempt)
+
+    def settle(self, follower: "Job", outcome: "Output | Rest | None") -> None:
+        if self.queue:
+            self.queue.settle(self, follower, outcome)
 
 
 @dataclass(slots=True)
@@ -69,6 +76,21 @@ class Output:
     discard: Callable[[], None] | None = None
     measures: Measures = (None, None, "", "")
     handled: Handled = (None, False, "")
+
+
+Rest = Callable[[], Awaitable[Output]]  # what is left to do of an attempt, as `Runner.run` does it
+
+
+class Queue(Protocol):
+    """What a runner of batches asks of the worker."""
+
+    def recruit(self, lead: Job, choose: Callable[[Job, Iterable[Job], int], list[Job]]) -> None:
+        """Give `lead` the followers that `choose` picks from the waiting, up to a given number."""
+
+    def settle(self, lead: Job, follower: Job, outcome: Output | Rest | NoResult | None) -> None:
+        """Take a follower out of its batch. With no outcome, it has not started, and waits again.
+        If it has a shepherd, it takes the lead's slot.
+        """
 
 
 class Runner(Protocol):

@@ -47,7 +47,7 @@ from carousel.protocol.worker import (
 from carousel.storage.client import StorageClient
 from carousel.storage.patience import Patience
 from carousel.threads import is_shortage
-from carousel.worker.job import Job, NoResult, Output, Runner
+from carousel.worker.job import Job, NoResult, Output, Rest, Runner
 from carousel.worker.offers import Offers
 from carousel.worker.sharing import Key, worth_sharing
 
@@ -80,7 +80,6 @@ class Offer:
 class _Running:
     job: Job
     task: asyncio.Task[Output]
-    stopped: NoResult | None = None
 
 
 @dataclass(slots=True)
@@ -121,6 +120,8 @@ class Worker:
         self._running: dict[int, _Running] = {}  # all that have begun
         self._ahead: OrderedDict[int, Job] = OrderedDict()  # those of them that await a slot
         self._in_slots: set[int] = set()
+        self._leads: dict[int, Job] = {}  # by follower: the lead of its batch
+        self._resuming: set[int] = set()  # followers whose own task has yet to take a step
         self._readers: dict[Key | None, dict[int, Job]] = {}  # waiting or running, by first input
         self._unmatched: set[Key | None] = set()  # of those: one has come or begun just now
         self._overlaps, self._input_bytes = overlaps, 0
@@ -214,6 +215,7 @@ class Worker:
         untold = self._untold + (self._report.ended if self._report else [])
         self._untold, self._report = [], None
         jobs = [*self._waiting.values()]
+        jobs += (lead.followers[number] for number, lead in self._leads.items())
         jobs += (held.job for held in self._running.values())
         jobs += (held.job for held in self._kept.values())
         attempts = [
@@ -251,9 +253,8 @@ class Worker:
                 self._hear(message)
             case Cancel():
                 named = message.attempts
-                wanted = (
-                    {*self._waiting, *self._ahead} & {*named} if message.only_waiting else named
-                )
+                waiting = {*self._waiting, *self._ahead, *self._leads}
+                wanted = waiting & {*named} if message.only_waiting else named
                 self._stop(wanted, NoResult("cancelled"))
             case AskLog(attempt=number):
                 self._spawn(self._show_log(number))
@@ -304,6 +305,8 @@ class Worker:
         number = attempt.attempt
         if number in self._waiting or number in self._running or number in self._kept:
             return
+        if number in self._leads:
+            return
         payload = self._payloads.get((attempt.campaign, attempt.revision))
         if payload and attempt.resources:
             payload = replace(payload, resources=attempt.resources)
@@ -328,10 +331,15 @@ class Worker:
             if job := self._waiting.pop(number, None):
                 self._forget_reader(job.attempt)
                 self._end(job.attempt, 0, why)
-            elif (running := self._running.get(number)) and not running.stopped:
-                running.stopped = why
+            elif lead := self._leads.get(number):
+                (job := lead.followers[number]).stopped = why
+                if lead.is_ahead:  # or else it may be running, and ends with its batch
+                    self.settle(lead, job, None)
+            elif (running := self._running.get(number)) and not running.job.stopped:
+                running.job.stopped = why
                 self._ahead.pop(number, None)
-                running.task.cancel()
+                if number not in self._resuming:
+                    running.task.cancel()
 
     def _fill(self) -> None:
         if self._was_idle or self.idle:
@@ -380,9 +388,10 @@ class Worker:
                 self._unmatched.discard(key)
 
     def _may_go_ahead(self, job: Job) -> bool:
-        """Its inputs must leave plenty of scratch to those that run."""
-        if not self._overlaps(job):
-            return False
+        return self._overlaps(job) and self._has_scratch_for(job)
+
+    def _has_scratch_for(self, job: Job) -> bool:
+        """Return whether its inputs would leave plenty of scratch to the attempts that run."""
         limit_bytes = self.offer.resources.scratch_bytes or math.inf
         return 2 * (self._input_bytes + _input_bytes(job)) + self._used[2] <= limit_bytes
 
@@ -390,15 +399,64 @@ class Worker:
         job.began = time.monotonic()
         if (key := worth_sharing(job.attempt.inputs)) in self._readers:
             self._unmatched.add(key)
-        self._input_bytes += _input_bytes(job)
-        task = asyncio.create_task(self._attempt(job))
-        running = self._running[job.attempt.attempt] = _Running(job, task)
-        task.add_done_callback(partial(self._finished, job))
-        self._tasks.add(running.task)
+        self._input_bytes, job.queue = self._input_bytes + _input_bytes(job), self
+        self._run(job, partial(self._runner.run, job, self._storage))
 
-    def _start(self, job: Job) -> None:
+    def _run(self, job: Job, rest: Rest) -> None:
+        task = asyncio.create_task(self._attempt(job, rest))
+        self._running[job.attempt.attempt] = _Running(job, task)
+        task.add_done_callback(partial(self._finished, job))
+        self._tasks.add(task)
+
+    def recruit(self, lead: Job, choose: Callable[[Job, Iterable[Job], int], list[Job]]) -> None:
+        """A batch takes no more than its slot's share, so that the last attempts spread out."""
+        for job in choose(lead, self._waiting.values(), len(self._waiting) // self.offer.slots):
+            if self._has_scratch_for(job):
+                self._input_bytes += _input_bytes(job)
+                self._leads[number := job.attempt.attempt] = lead
+                lead.followers[number] = self._waiting.pop(number)
+
+    def settle(self, lead: Job, follower: Job, outcome: Output | Rest | NoResult | None) -> None:
+        number = follower.attempt.attempt
+        del self._leads[number], lead.followers[number]
+        if not lead.followers:
+            asyncio.get_running_loop().call_soon(self._go_on)
+        if outcome is None and (self.draining or self._out_of_reach(follower.attempt)):
+            outcome = NoResult("returned")
+        if follower.stopped and isinstance(outcome, Output) and outcome.discard:
+            outcome.discard()
+        if follower.stopped and not callable(outcome):
+            outcome = follower.stopped
+        if isinstance(outcome, NoResult):
+            follower.started = None
+            return self._conclude(follower, outcome)
+        if outcome is None:
+            self._input_bytes -= _input_bytes(follower)
+            self._waiting[number] = follower
+            return self._waiting.move_to_end(number, last=False)
+        self._note_start(follower)
+        self._freed_at.append(time.monotonic())
+        if isinstance(outcome, Output):
+            return self._conclude(follower, outcome)
+        if follower.shepherd:
+            self._in_slots.discard(lead.attempt.attempt)
+            self._take_slot(follower)
+        self._take(follower.payload.resources, 1)
+        self._resuming.add(number)
+        self._run(follower, outcome)
+
+    def _note_start(self, job: Job) -> None:
         attempt = job.attempt
         self._events.add("start", time.time(), attempt.attempt, attempt.campaign, attempt.task)
+        self._next_report().started.append(attempt.attempt)
+
+    def _take_slot(self, job: Job) -> None:
+        self._in_slots.add(job.attempt.attempt)
+        if self._overlaps(job):
+            job.free_slot = partial(self._free_slot, job.attempt.attempt)
+
+    def _start(self, job: Job) -> None:
+        self._note_start(job)
         if count := job.payload.resources.gpus:
             job.gpus, self._free_gpus = self._free_gpus[:count], self._free_gpus[count:]
         if not job.is_ahead:
@@ -406,11 +464,8 @@ class Worker:
         elif job.on_slot:
             job.on_slot()
         job.started, job.is_ahead = time.monotonic(), False
-        if self._overlaps(job):
-            job.free_slot = partial(self._free_slot, attempt.attempt)
         self._take(job.payload.resources, 1)
-        self._in_slots.add(attempt.attempt)
-        self._next_report().started.append(attempt.attempt)
+        self._take_slot(job)
 
     @property
     def _storing(self) -> int:
@@ -450,9 +505,13 @@ class Worker:
             scratch_bytes + sign * needs.scratch_bytes,
         )
 
-    async def _attempt(self, job: Job) -> Output:
+    async def _attempt(self, job: Job, rest: Rest) -> Output:
+        # A task that is cancelled before its first step would not clean up after a follower.
+        self._resuming.discard(number := job.attempt.attempt)
+        if job.stopped:
+            self._running[number].task.cancel()
         try:
-            return await self._runner.run(job, self._storage)
+            return await rest()
         except NoResult:
             raise
         except Exception as error:
@@ -461,28 +520,40 @@ class Worker:
     def _finished(self, job: Job, task: asyncio.Task[Output]) -> None:
         self._joined(task)
         number = job.attempt.attempt
-        stopped = self._running[number].stopped
-        why = (stopped or NoResult("returned")) if task.cancelled() else task.exception()
+        why = (job.stopped or NoResult("returned")) if task.cancelled() else task.exception()
         if self._closed or not (why is None or isinstance(why, NoResult)):
             return
         del self._running[number]
         self._forget_reader(job.attempt)
         self._ahead.pop(number, None)
         self._in_slots.discard(number)
+        # One that may have stored an output must not make another under the same number.
+        for follower in reversed([*job.followers.values()]):
+            self.settle(job, follower, None if job.started is None else NoResult("returned"))
+        if job.started is not None:
+            self._take(job.payload.resources, -1)
+            self._free_gpus += job.gpus
+        self._conclude(job, why or task.result())
+        self._go_on()
+
+    def _go_on(self) -> None:
+        if not self._closed:
+            self._offer()
+            self._fill()
+
+    def _conclude(self, job: Job, outcome: Output | NoResult) -> None:
+        """Report an attempt's end, or keep its output for the next `_offer`."""
         self._input_bytes, seconds = self._input_bytes - _input_bytes(job), 0.0
         if job.started is not None:
             seconds = time.monotonic() - job.started
-            self._take(job.payload.resources, -1)
-            self._free_gpus += job.gpus
-            self._events.add("end", time.time(), number, why.outcome if why else "result")
-        if why:
-            self._end(job.attempt, seconds, why)
-        else:
-            self._run_s[job.attempt.campaign] = seconds
-            self._report_gap_s = report_gap_s(seconds)
-            kept = self._kept[number] = _Kept(job, seconds, task.result())
-            self._offer(kept)
-        self._fill()
+            ending = "result" if isinstance(outcome, Output) else outcome.outcome
+            self._events.add("end", time.time(), job.attempt.attempt, ending)
+        if isinstance(outcome, NoResult):
+            return self._end(job.attempt, seconds, outcome)
+        self._run_s[job.attempt.campaign] = seconds
+        self._report_gap_s = report_gap_s(seconds)
+        kept = self._kept[job.attempt.attempt] = _Kept(job, seconds, outcome)
+        self._offers.add(_result(kept))
 
     def _end(self, attempt: Attempt, seconds: float, why: NoResult) -> None:
         if why.outcome in ("input", "worker"):

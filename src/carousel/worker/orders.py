@@ -3,6 +3,10 @@
 For an attempt the worker sends `Begin`, and `Go` with its slot. The shepherd answers `Fetched`,
 `Freed`, `Made` and `Put`, or `Outcome` at any point. A `terse` one leaves out the first two if they
 come quickly, since the worker's one loop pays for each message.
+
+A `Begin` with followers is a batch. It is answered by `Ran`, and then by `Put`. As soon as the
+shepherd has anything to say about one of the attempts, the batch ends: `Ran` goes first, and all
+that follows is about that attempt.
 """
 
 import struct
@@ -18,6 +22,7 @@ from carousel.worker.job import Handled, Measures
 from carousel.worker.verdict import End
 
 LINGER_S = 10.0
+BATCH_S = 0.1  # that a batch should take. It starts no attempt after twice as long
 GPUS = "CUDA_VISIBLE_DEVICES"
 LENGTH = struct.Struct("<I")
 
@@ -101,6 +106,7 @@ class Begin(_Message):
     waits: bool = False  # for `Supplied`, as it does anyway if it lacks an input
     terse: bool = False
     discarded: list[str] = []  # folders to remove
+    followers: list[tuple[Attempt, str]] = []  # with their folders. They have the same source
 
 
 class Supplied(_Message):
@@ -118,6 +124,7 @@ class Go(_Message):
     targets: list[Target]  # for the output, if that comes soon
     gpus: tuple[str, ...]
     room: Room
+    followers: list[int] = []  # the attempts among those of the `Begin` that are still wanted
 
 
 class Store(_Message):
@@ -170,6 +177,17 @@ class Made(_Message):
     resident_bytes: int  # of a function's process that lives on
     measures: Measures
     handled: Handled
+    seconds: float  # from its command's start
+    has_imported: bool  # that time includes the start of a function's process
+
+
+class Ran(_Message):
+    """A batch has ended. The attempts that it does not name have not started."""
+
+    made: dict[int, Made]  # by attempt, in order
+    going_on: int | None = None  # the attempt that the next messages are about
+    storing: list[str] = []  # the nodes for which one `Put` will follow, for all that is made
+    lacking: list[int] = []  # the attempts whose input has not come
 
 
 class Put(_Message):
@@ -181,7 +199,7 @@ class Outcome(_Message):
 
 
 ToShepherd = Setup | Order | Begin | Supplied | Go | Room | Store | ShowLog | Leave
-ToWorker = Born | Fetched | Declined | LogEnd | Grown | Freed | Made | Put | Outcome
+ToWorker = Born | Fetched | Declined | LogEnd | Grown | Freed | Made | Ran | Put | Outcome
 
 _encode = msgspec.msgpack.Encoder().encode
 

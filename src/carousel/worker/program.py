@@ -51,10 +51,11 @@ class Program:
     def _naming(self) -> Naming:
         return Naming.of(self.payload.command)
 
-    def check_inputs(self, attempt: Attempt) -> None:
-        """Raise BadInput if the command would leave some of this attempt's inputs unread."""
-        if NEEDED_FIELD in (attempt.fields or ()):
+    def invocation(self, attempt: Attempt, values: Values) -> Invocation:
+        """Fill in the command. Raise BadInput if it would leave some of the inputs unread."""
+        if NEEDED_FIELD in values.fields:
             check_outputs(self._naming, attempt.inputs)
+        return self.template.fill(values)
 
     def values(self, attempt: Attempt, folder: str) -> Values:
         return Values(

@@ -1,4 +1,4 @@
-"""A shepherd: a process that does one whole attempt at a time, and blocks wherever that waits.
+"""A shepherd: a process that does one attempt or batch at a time, and blocks wherever that waits.
 
 It lays out the folder, fetches the inputs, runs and traces the command, and checks, hashes and
 stores the output. It sees the file system as its commands do, with the cluster's secrets hidden.
@@ -23,10 +23,10 @@ import msgspec
 
 from carousel import streams
 from carousel.protocol.storage import OutputKey
-from carousel.protocol.template import Values
-from carousel.protocol.worker import Input, Payload, log_name
+from carousel.protocol.template import Invocation, Values
+from carousel.protocol.worker import Input, Payload
 from carousel.storage.survey import Survey
-from carousel.storage.wire import SMALL_BYTES
+from carousel.storage.wire import MAX_BATCH_BYTES, SMALL_BYTES
 from carousel.worker import endings, folder, fullness, heritage, hiding, orders, reaping, writeback
 from carousel.worker.binding import Binding
 from carousel.worker.flock import Flock
@@ -102,7 +102,7 @@ class Shepherd:
             self._tether.send_last(orders.Outcome(pickle.dumps(error)))
 
     def _attempt(self, begin: Begin) -> None:
-        attempt, send = begin.attempt, self._tether.send
+        attempt = begin.attempt
         for discarded in begin.discarded:
             remove_tree(discarded)
         if begin.payload:
@@ -111,10 +111,67 @@ class Shepherd:
         if self._transfers:
             self._transfers.token = begin.token
         program = self._programs[attempt.campaign]
-        program.check_inputs(attempt)
-        values = program.values(attempt, begin.folder)
-        call = program.template.fill(values)
-        targets = (go := self._prepare(begin, values)).targets
+        if begin.followers:
+            return self._batch(begin, program)
+        call = program.invocation(attempt, values := program.values(attempt, begin.folder))
+        go = self._await_start(begin, values, self._fetch(begin, values))
+        self._hand_in(begin, self._make(begin, values, call, go, SMALL_BYTES), go.targets)
+
+    def _batch(self, lead: Begin, program: Program) -> None:
+        """Fetch, run and store the attempts of a batch, until something is said about one."""
+        tether = self._tether
+        tether.held = ran = orders.Ran({}, lead.attempt.attempt)
+        members = self._fetch_together(lead, program, ran.lacking)
+        go = self._await_start(lead, members[0][1], [None] * (ran.going_on in ran.lacking))
+        wanted, began = {*go.followers}.difference(ran.lacking), time.monotonic()
+        outputs, folders, left_bytes = dict[OutputKey, Survey](), list[str](), MAX_BATCH_BYTES
+        for begin, values in members:
+            if (attempt := begin.attempt).attempt not in wanted and begin is not lead:
+                continue
+            ran.going_on = attempt.attempt
+            call = program.invocation(attempt, values)
+            made = self._make(begin, values, call, go, max(left_bytes, SMALL_BYTES))
+            if tether.held is not ran or made.output.size > left_bytes:
+                return self._hand_in(begin, made, go.targets)
+            outputs[OutputKey(attempt.campaign, attempt.task, attempt.attempt)] = made.output
+            left_bytes -= len(made.output.data)
+            ran.made[attempt.attempt], made.output = made, made.output._replace(data=b"")
+            folders.append(begin.folder)
+            if time.monotonic() > began + 2 * orders.BATCH_S:
+                break
+        tether.held, ran.going_on = None, None
+        ran.storing = [name for name, _ in go.targets]
+        tether.send(ran)
+
+        def tidy() -> None:
+            while folders:
+                folder.leave_only_output(folders.pop())
+
+        if ran.storing and self._transfers:
+            tether.send(orders.Put(self._transfers.put_many(outputs, go.targets, tidy)))
+        tidy()
+
+    def _fetch_together(
+        self, lead: Begin, program: Program, lacking: list[int]
+    ) -> list[tuple[Begin, Values]]:
+        """Lay out a batch's folders, and add to `lacking` the attempts whose input has not come."""
+        begins = [lead, *[Begin(*follower, terse=True) for follower in lead.followers]]
+        members = [(begin, program.values(begin.attempt, begin.folder)) for begin in begins]
+        for begin, values in members:
+            folder.lay_out(begin.folder, begin.attempt.inputs, values, "")
+        came = [False] * len(begins)
+        if self._transfers and lead.sources and (source := lead.sources[0]):
+            paths = [values.inputs[0] for _, values in members]
+            inputs = [begin.attempt.inputs[0] for begin in begins]
+            came = self._transfers.fetch_many(inputs, source.url, paths)
+        lacking += (x.attempt.attempt for x, has in zip(begins, came, strict=True) if not has)
+        return members
+
+    def _make(
+        self, begin: Begin, values: Values, call: Invocation, go: orders.Go, kept_bytes: int
+    ) -> orders.Made:
+        """Run an attempt that has its inputs. An output of up to `kept_bytes` has its data."""
+        attempt, program = begin.attempt, self._programs[begin.attempt.campaign]
         folder.complete_inputs(begin.folder, attempt.inputs, values.inputs, program.template)
         self._in_place.drop_unused_mounts(program.payload.in_place)
         self._check_fitness()
@@ -136,39 +193,48 @@ class Shepherd:
         imports = call.function and not others
         if begin.terse and program.is_short and program.cores == 1 and not imports:
             self._binding = Binding(others)
-        output, facts = self._produce(begin, program.payload, values, order, call.required)
-        program.is_short = time.monotonic() < self._began + TERSE_S
+        expected = folder.Expected.of(attempt, program.payload, call.required, kept_bytes)
+        output, facts = self._produce(begin, program.payload, values, order, expected)
+        program.is_short = (seconds := time.monotonic() - self._began) < TERSE_S
         if self._binding:
             self._binding.end()
             self._binding = None
-        size, fresh = output.size, time.monotonic() < self._began + TARGETS_S
         resident_bytes = self._resident.size_bytes if self._resident else 0
-        if not (targets and fresh and (begin.terse or size > SMALL_BYTES)):
+        return orders.Made(output, [], resident_bytes, *facts, seconds, bool(imports))
+
+    def _hand_in(self, begin: Begin, made: orders.Made, targets: list[orders.Target]) -> None:
+        """Tell the worker of an output, and store it if these nodes were chosen a moment ago."""
+        attempt, output, is_small = begin.attempt, made.output, made.output.size <= SMALL_BYTES
+        if targets and made.seconds < TARGETS_S and (begin.terse or not is_small):
+            made.storing = [name for name, _ in targets]
+        if made.storing or not is_small:
+            made.output = output._replace(data=b"")
+        if not made.storing:
             folder.leave_only_output(begin.folder)
-            return send(orders.Made(output, [], resident_bytes, *facts))
-        names = [name for name, _ in targets]
-        send(orders.Made(output._replace(data=b""), names, resident_bytes, *facts))
+            return self._tether.send(made)
+        self._tether.send(made)
         folder.leave_only_output(begin.folder)
         key = OutputKey(attempt.campaign, attempt.task, attempt.attempt)
-        self._store(orders.Store(key, values.output, output, targets))
+        self._store(orders.Store(key, f"{begin.folder}/out", output, targets))
 
     def _store(self, order: orders.Store) -> None:
         work = order.key, order.folder, order.output, order.targets
         self._tether.send(orders.Put(self._transfers.put(*work) if self._transfers else []))
 
-    def _prepare(self, begin: Begin, values: Values) -> orders.Go:
+    def _fetch(self, begin: Begin, values: Values) -> list[int | None]:
+        """Lay out the attempt's folder, and return the adler32 of each input that has come."""
+        if not begin.sources:
+            return []
+        folder.lay_out(begin.folder, begin.attempt.inputs, values, begin.spare)
+        work = begin.attempt.inputs, begin.sources, values.inputs
+        if len(begin.sources) - begin.sources.count(None) < 2:
+            return list(map(self._get, *work))
+        with ThreadPoolExecutor(PARALLEL_FETCHES) as threads:
+            return list(threads.map(self._get, *work))
+
+    def _await_start(self, begin: Begin, values: Values, came: list[int | None]) -> orders.Go:
         """Return once the attempt has all its inputs, and a slot."""
-        came: list[int | None] = []
-        self._lent = []
-        if begin.sources:
-            folder.lay_out(begin.folder, begin.attempt.inputs, values, begin.spare)
-            work = begin.attempt.inputs, begin.sources, values.inputs
-            if len(begin.sources) - begin.sources.count(None) > 1:
-                with ThreadPoolExecutor(PARALLEL_FETCHES) as threads:
-                    came = list(threads.map(self._get, *work))
-            else:
-                came = list(map(self._get, *work))
-        waits, go = begin.waits or None in came, None
+        waits, go, self._lent = begin.waits or None in came, None, []
         self._has_spoken = waits or not begin.terse
         if self._has_spoken:
             self._tether.send(orders.Fetched([*values.inputs], came) if waits else orders.Fetched())
@@ -204,13 +270,14 @@ class Shepherd:
             reaping.take_signals(self._woken)
 
     def _produce(
-        self, begin: Begin, payload: Payload, values: Values, order: Order, required: list[str]
+        self,
+        begin: Begin,
+        payload: Payload,
+        values: Values,
+        order: Order,
+        expected: folder.Expected,
     ) -> tuple[Survey, tuple[Measures, Handled]]:
         """Run the command, and give its output once the disk is known to have lost nothing."""
-        kept, allowed = [log_name(values.attempt)] * payload.keep_logs, payload.allow_empty_output
-        # An empty file is a fair result of empty inputs.
-        fair = allowed or not any(wanted.size for wanted in begin.attempt.inputs)
-        expected = folder.Expected(required, kept, may_have_no_file=allowed, may_have_no_byte=fair)
         before_ms = 0 if order.trace else self._awaited_cpu_ms()
         work_was_used = writeback.watch_for_files(order.cwd)
         was_full = fullness.watch(order.scratch)
@@ -227,7 +294,7 @@ class Shepherd:
             output, tree = folder.take_output(
                 begin.folder, values, expected, answer.tail, self._lent
             )
-            sizes = [file.size for file in output.files if file.name not in kept]
+            sizes = [file.size for file in output.files if file.name not in expected.logs]
             had_files |= writeback.wrote_more(answer.written_bytes, sizes)
             # A short task leaves this until its slot is free, unless the check would flush it all.
             if self._has_spoken or had_files or answer.removed_in:

@@ -19,10 +19,12 @@ class Tether:
         self._reader = orders.Reader(orders.ToShepherd)
         self._unread: deque[orders.ToShepherd] = deque()
         self.room = orders.Room()  # the last that the worker has given
+        self.held: orders.Ran | None = None  # goes ahead of the next message
 
     def send(self, message: orders.ToWorker) -> None:
+        held, self.held = orders.framed(self.held) if self.held else b"", None
         try:
-            self._channel.sendall(orders.framed(message))
+            self._channel.sendall(held + orders.framed(message))
         except ConnectionError:
             raise Dismissed from None
 

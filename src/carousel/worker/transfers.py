@@ -4,7 +4,7 @@ which knows the state of the nodes, and how long to wait for them.
 
 import contextlib
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -13,7 +13,7 @@ from carousel.errors import CarouselError, Unavailable
 from carousel.net.line import Tls
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Input
-from carousel.storage import ranges, wire
+from carousel.storage import batch_streams, ranges, wire
 from carousel.storage.call import KEEP_S, Call
 from carousel.storage.pipe import Pipe
 from carousel.storage.survey import Survey
@@ -70,6 +70,25 @@ class Transfers:
                 for call in calls:
                     call.reply()
                 _send_to_each(calls, [Path(folder, file.name) for file in output.files], size)
+            for call in calls:
+                replies.append(call.reply())
+        return replies
+
+    def fetch_many(self, inputs: Sequence[Input], url: str, paths: Sequence[str]) -> list[bool]:
+        """Fetch small inputs of one node. Return whether each has come and is sound."""
+        with contextlib.suppress(CarouselError), self._calls([(inputs[0].node, url)]) as (call,):
+            return list(batch_streams.download(call, inputs, paths))
+        return [False] * len(inputs)
+
+    def put_many(
+        self, outputs: dict[OutputKey, Survey], targets: list[Target], meanwhile: Callable[[], None]
+    ) -> list[wire.Reply]:
+        """As `put`, for outputs that have their data. Call `meanwhile` while the nodes write."""
+        heads = [wire.PutOutput(key, len(x.data), x.sha256) for key, x in outputs.items()]
+        replies = list[wire.Reply]()
+        with contextlib.suppress(CarouselError), self._calls(targets) as calls:
+            batch_streams.upload(calls, heads, b"".join([x.data for x in outputs.values()]))
+            meanwhile()
             for call in calls:
                 replies.append(call.reply())
         return replies
