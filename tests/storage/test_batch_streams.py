@@ -43,7 +43,7 @@ async def put(rig, bodies, sent=None, first=0):
 @pytest.mark.parametrize("add", ["add_small", "add_large"])
 async def test_the_receipt_comes_once_every_output_is_stored(rig, monkeypatch, add):
     go, held, real = threading.Event(), [], getattr(OutputIndex, add)
-    monkeypatch.setattr(OutputIndex, add, lambda *a: held.append(1) or go.wait(30) and real(*a))
+    monkeypatch.setattr(OutputIndex, add, lambda *a: held.append(1) or (go.wait(30) and real(*a)))
     storing = asyncio.create_task(put(rig, BODIES))
     await until(lambda: held)
     assert not (await asyncio.wait([storing], timeout=0.05))[0]
