@@ -69,7 +69,7 @@ A redo that moved alone never left two outputs standing. Five runs of the older 
 
 | find | cause | fix |
 | --- | --- | --- |
-| A restore from before the hold [lost a last version](bugs/restore-forgets-a-hold.md) | The held copies passed for garbage | They stay until their predecessors are collected again |
+| A restore from before the hold [lost a last version](bugs/restore-forgets-a-hold.md) | The held copies passed for garbage | The nodes save each hold, and give it back |
 | A `collect` filled an empty output area for ever, and no campaign started a task. Of 120 successors 8 had 4.5 MB, on three nodes of 20 MB | The batch went by the mean size | The ledger gives the real sizes |
 | The same, with two nodes at 89% and an empty third | The batch went by the emptiest node, though a hold needs two | It goes by the second failure domain. Holds side by side now share that room too |
 | A last version that only a hold kept could not be fetched | The listing called it dropped | A held, superseded output is listed as on the nodes |
@@ -83,7 +83,6 @@ The trials excuse a lost successor from being dropped while its task has nothing
 ## What is left
 
 - The loss of both held copies and of the successor's files, while a removal is on its way, still loses the task's last version. No further removal is ordered once the leader knows.
-- A restore renews a forgotten hold only at a destination that the backup knows, and only if the backup's last `collect` had no `--unreplaced`.
 - An output whose removal 0.5.0 or a restore has left unrecorded counts as staying, if its successor cannot be had. A look for its files would mend the count. But the command would then exit with 0, and say nothing of a task that has lost both versions.
 - A single successor that fits on no two nodes makes its `collect` wait, with an alarm.
 - After a dataset is renamed, the pass over the manifests has holds of its own. So those successors are read twice, and an output whose successor is lost between the two counts as staying.

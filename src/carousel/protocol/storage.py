@@ -95,6 +95,7 @@ class StorageHello(Message):
     rack: str = ""  # if cluster.toml names one
     more_pages: int = 0  # so many StagedPages follow at once
     last_joining: int = 0  # as in the last SetShare, also before its start
+    holds: dict[int, bytes] = {}  # as SaveHolds has left them, also before its start
 
 
 class StagedPage(Message):
@@ -245,6 +246,16 @@ class NameOutputs(Message):
 
 class CollectOutputs(Message):
     keys: list[OutputKey]
+
+
+class SaveHolds(Message):
+    """Keep these descriptions of `collect`'s holds, by id, and forget the holds that have ended.
+    The answer is an OutputsChecked, once the disk has this order and all earlier ones.
+    """
+
+    token: int
+    holds: dict[int, bytes] = {}
+    ended: list[int] = []
 
 
 class CopyOutputs(Message):

@@ -23,6 +23,7 @@ from carousel.protocol.storage import (
     OutputSpace,
     Removed,
     Restarting,
+    SaveHolds,
     SetShare,
     Staged,
     StorageHello,
@@ -80,6 +81,7 @@ class StorageNode(Node):
         self.output_limit_bytes = OUTPUT_LIMIT_BYTES
         self.keeps_outputs = keeps_outputs
         self.outputs: dict[int, OutputKey] = {}  # by attempt
+        self.holds: dict[int, bytes] = {}
         self.page_copies = listing.PAGE_COPIES
         self._refused: set[int] = set()
         self._untold: list[Copy] = []
@@ -102,6 +104,7 @@ class StorageNode(Node):
             self._output_bytes,
             self.output_limit_bytes,
             rack=self.rack,
+            holds=self.holds,
         )
         pages = listing.paged(hello, listing.pack_listed(self.staged.values()), self.page_copies)
         for message in (hello, *pages):
@@ -191,6 +194,10 @@ class StorageNode(Node):
                 if key.attempt in self.outputs:
                     self._observer.collected(self, key.attempt)
                     del self.outputs[key.attempt]
+        elif isinstance(message, SaveHolds):
+            holds = (self.holds | message.holds).items()
+            self.holds = {number: it for number, it in holds if number not in message.ended}
+            self.send(OutputsChecked(message.token, []))
         elif isinstance(message, CopyOutputs):
             self._copy_outputs(message)
 

@@ -34,6 +34,7 @@ from carousel.storage.last_share import LastShare
 from carousel.storage.output_index import Layout
 from carousel.storage.outputs import UNREADABLE_S, Damaged, Outputs
 from carousel.storage.readers import Readers
+from carousel.storage.saved_holds import SavedHolds
 from carousel.storage.space import Space
 from carousel.storage.wire import SMALL_BYTES, Reply
 
@@ -109,6 +110,7 @@ class StorageNode:
         most_bytes = min(self._config.buffer_bytes, shutil.disk_usage(folder).total or 2**63)
         self.buffer = Buffer(folder, most_bytes, events, self._link.send)
         self._last_share = LastShare(data / "share")
+        self._saved_holds = SavedHolds(data / "holds")
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
         self._space = Space(folder, self.buffer, self.outputs, self._link.send)
         self._exporter = Exporter(site, name, self.outputs, data)
@@ -207,6 +209,7 @@ class StorageNode:
             self._last_share.sharing,
             rack=self._site.cluster.named_rack(self._config) or "",
             last_joining=self._last_share.joining,
+            holds=self._saved_holds.holds,
         )
         for page in listing.paged(hello, staged):
             self._link.send(page)
@@ -233,6 +236,9 @@ class StorageNode:
                 self._client.update(message)
             case m.CollectOutputs(keys):
                 self._spawn(self.outputs.collect(keys))
+            case m.SaveHolds(token):
+                self._saved_holds.follow(message)
+                self._answer(partial(self._saved_holds.flush, token))
             case m.PaceOutputs():
                 self._spawn(_logged(self.outputs.pace(message)))
             case m.Readers(digests):

@@ -1,6 +1,7 @@
 """The nodes hold the successors while `collect` removes files, so a version is always left."""
 
 from collections import Counter
+from functools import partial
 from itertools import product
 
 import numpy as np
@@ -11,7 +12,7 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.outputs import batches, deletion
 from carousel.protocol import commands as c
 from carousel.protocol import delivery as m
-from carousel.protocol.storage import ROW_BYTES, OutputKey, OutputSpace
+from carousel.protocol.storage import ROW_BYTES, OutputKey, OutputSpace, SaveHolds
 from carousel.protocol.worker import OutputFile
 from tests.support.deliveries import OWN, URL, Moving
 from tests.support.expected_failures import known, need
@@ -84,7 +85,8 @@ class Redone(Moving):
     def is_at_rest(self) -> bool:
         root, row = self.catalog.campaign("reco"), self.status("reco")
         alarms = self.engine.outputs.alarms()
-        return not (root.facts.holds or row.uncollected or alarms) and row.ending == "complete"
+        holds = root.facts.holds or any(it.holds for it in self.nodes.storage.values())
+        return not (holds or row.uncollected or alarms) and row.ending == "complete"
 
 
 def orders_of_a_collect(drop: bool) -> list[str]:
@@ -425,16 +427,12 @@ def test_a_restore_that_forgets_a_hold_frees_no_held_copy(lands_after_s, is_away
     assert site.is_at_rest() and not site.copies()
 
 
-def test_a_copy_of_a_dropped_output_goes_once_the_manifests_show_that_no_hold_was_forgotten():
+def test_a_restore_keeps_no_copy_of_a_dropped_output_that_no_hold_has():
     site = Redone()
     saved, fix = site.back_up(), site.catalog.campaign("fix")
     spare = OutputKey(fix.id, 0, int(fix.attempt[0]))
     next(iter(site.nodes.storage.values())).outputs[spare.attempt] = spare
-    site.dead.add(URL)
     site.restore(saved)
-    assert site.copies()
-    site.dead.clear()
-    site.wait(100)
     assert not site.copies()
 
 
@@ -513,3 +511,92 @@ def test_an_output_that_was_removed_before_a_restore_does_not_count_as_staying()
     site.wait(2_000)
     need(not site.there())
     assert not site.status("reco").collects_stopped
+
+
+def backup_that_lacks_the_place(site: Redone):
+    site.amend(remove=True)
+    saved = site.back_up()
+    site.amend(url=URL, path=OWN, drop=True)
+    site.wait(100)
+    return saved
+
+
+def backup_after_unreplaced(site: Redone):
+    site.catalog.campaign("reco").facts.collects_unreplaced = True
+    return site.back_up()
+
+
+@pytest.mark.parametrize("back_up", [backup_that_lacks_the_place, backup_after_unreplaced])
+@pytest.mark.parametrize("is_lost_first", [True, False])
+def test_no_backup_makes_the_nodes_forget_a_hold(back_up, is_lost_first):
+    site = Redone()
+    saved, removal = back_up(site), site.hang_a_collect()
+    site.lose(site.new if is_lost_first else set())
+    site.restore(saved)
+    site.wait(1_000)
+    site.lose(site.new)
+    site.carry_out(removal)
+    assert site.is_held(site.new)
+    site.go_on()
+    assert site.new <= site.there() | site.copies().keys() and site.is_at_rest()
+
+
+def test_a_collect_that_a_restore_takes_up_again_has_no_unreplaced_from_the_backup():
+    site = Redone()
+    saved, carry_out = backup_after_unreplaced(site), site.carry_out
+
+    def write_tombstones_and_hang(order):
+        if isinstance(order, m.WriteManifest) and len(site.orders_of("WriteManifest")) >= 2:
+            return bool(carry_out(order))
+        return False
+
+    site.holds = write_tombstones_and_hang
+    site.collect()
+    site.lose(site.new)
+    site.holds = lambda order: False
+    site.restore(saved)
+    site.go_on()
+    assert sorted(map(site.task_of().get, site.there())) == [0, 1, 2, 3]
+
+
+def test_no_removal_is_ordered_before_the_holders_have_saved_the_hold():
+    site = Redone()
+    for node in site.nodes.storage.values():
+        node.receive = partial(ignore_saves, node.receive)
+    site.collect()
+    site.wait(2_000)
+    assert not site.orders_of("RemoveFiles") and site.engine.outputs.alarms()
+    for node in site.nodes.storage.values():
+        del node.receive
+    site.restart()
+    site.go_on()
+    assert site.there() == site.new and site.is_at_rest()
+
+
+def ignore_saves(receive, message, now):
+    if not isinstance(message, SaveHolds):
+        receive(message, now)
+
+
+def test_a_hold_outlasts_the_restore_of_a_backup_that_lacks_its_successors():
+    site, earlier = Redone(), Moving(path=OWN, drop=True).back_up()
+    saved, removal = backup_that_lacks_the_place(site), site.hang_a_collect()
+    site.lose(site.new)
+    site.restore(earlier)
+    site.restore(saved)
+    site.wait(1_000)
+    site.carry_out(removal)
+    assert site.is_held(site.new)
+
+
+def test_a_restore_keeps_a_successor_that_a_second_redo_has_superseded_since():
+    site = Redone()
+    saved = backup_that_lacks_the_place(site)
+    site.hang_a_collect()
+    site.redo("reco", range(4), "again", seconds=50_000)
+    site.lose(site.new)
+    site.go_on()
+    site.restart()
+    site.restore(saved)
+    site.wait(1_000)
+    assert not site.there() and site.is_held(site.new)

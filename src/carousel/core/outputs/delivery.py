@@ -74,7 +74,7 @@ class Deliveries:
         self._unknown_mounts -= {c.place for c in used if c.root.facts.mount_known}
         self._unknown_mounts -= {place for place, _ in catalog.sealing.folders}
         copies = partial(TwoCopies, context, needs, ask, self._read_back)
-        self._holds = Holds(context, self._listeners, copies, self._outlet)
+        self.holds = Holds(context, self._listeners, copies, self._outlet)
         for campaign in catalog.unsealed():
             self._open(campaign)
         replacement.resume(context)
@@ -113,7 +113,7 @@ class Deliveries:
         if destination := campaign.destination:
             outlet = self._outlet(campaign.root, destination.url)
             courier = Courier(context, listeners, self._needs, campaign, outlet, self._stir)
-            clerk = Clerk(context, listeners, campaign, outlet, self._holds, self._stir)
+            clerk = Clerk(context, listeners, campaign, outlet, self.holds, self._stir)
             self._couriers[number], self._clerks[number] = courier, clerk
             self._lookouts[number] = Lookout(context, listeners, campaign, outlet, self._stir)
             outlet.users += [courier.stir, clerk.look_again]
@@ -191,7 +191,7 @@ class Deliveries:
         parts: list[Outlet | Reading | ReadBack] = [*self._outlets.values(), *self._readings]
         for part in (*parts, *self._read_backs.values()):
             part.runner.gone(node)
-        self._holds.gone(node)
+        self.holds.gone(node)
 
     def read(
         self, request: int, root: Campaign, since: str, take: Callable[[ManifestPage], None]
@@ -281,7 +281,7 @@ class Deliveries:
 
     def removal_alarms(self) -> Iterator[Alarm]:
         """Yield the alarms of removals at former places. A campaign has one alarm of a kind."""
-        for alarm in self._holds.alarms():
+        for alarm in self.holds.alarms():
             own = self.alarms([self._context.catalog.campaign_ids[alarm.subject]])
             if all(it.kind != alarm.kind for it in own):
                 yield alarm
@@ -341,7 +341,7 @@ class Deliveries:
         if not (sendable := courier.owed - gone + (gone and courier.unsought())):
             untold = self._clerks[campaign.id].left()
             left = f"{count(untold, 'output')} still to list as superseded at {url}, or to collect"
-            if not untold and (unseen := self._holds.unseen(campaign)):
+            if not untold and (unseen := self.holds.unseen(campaign)):
                 return f"{count(unseen, 'output')} still to see at {url} after a `collect`", False
             return left * bool(untold), False
         urls = " and ".join(courier.destination.urls)
@@ -381,7 +381,7 @@ class Deliveries:
             message = f"deliveries of {name} to {url} fail, and are being tried again ({outage})"
             alarms.append(Alarm("delivery_failing", name, message, ways_out))
         elif outage := (
-            self._lookouts[courier.campaign.id].outage or self._holds.look_outage(courier.campaign)
+            self._lookouts[courier.campaign.id].outage or self.holds.look_outage(courier.campaign)
         ):
             message = (
                 f"the nodes keep what {name} has delivered, until its files are seen ({outage})"

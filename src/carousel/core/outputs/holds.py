@@ -13,6 +13,7 @@ from functools import partial
 from itertools import count
 
 import numpy as np
+from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -31,6 +32,7 @@ from carousel.core.outputs.owed import Mask, flagged, owed
 from carousel.core.outputs.redirect import deliver_missing, is_at_present_places, undrop
 from carousel.core.outputs.remover import Remover
 from carousel.core.outputs.routines import Routine, pause
+from carousel.core.outputs.saved_holds import Forgotten, SavedHolds
 from carousel.core.outputs.two_copies import TwoCopies
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.alarms import Alarm
@@ -51,6 +53,7 @@ class Holds:
     ) -> None:
         self._context, self._copies = context, copies
         self._remover = partial(Remover, context, listeners, outlet_at)
+        self.saved = SavedHolds(context)
         self._by_id: dict[int, Hold] = {}
         for root in context.catalog.unsealed():
             for number in root.facts.holds:
@@ -65,6 +68,30 @@ class Holds:
 
     def end(self, number: int) -> None:
         del self._by_id[number]
+        self.saved.end(number)
+
+    def greet(self, node: LiveNode, saved: dict[int, bytes]) -> None:
+        """Take back the node's holds that a restore has forgotten, and tell the node of all others.
+        It keeps a hold whose outputs the catalog lacks, since a later backup may have them.
+        """
+        to_keep = set(self._by_id)
+        for number, hold in self.saved.forgotten(saved).items():
+            if self.saved.is_news(number, hold):
+                self._take_back(hold)
+            if not hold.is_whole and number >= node.facts.tidied_floor:
+                to_keep.add(number)
+        self.saved.bring_up_to_date(node, set(saved), to_keep)
+
+    def _take_back(self, hold: Forgotten) -> None:
+        context, number = self._context, self._context.new_id()
+        taken = self.begin(next(iter(hold.successors)).root, number)
+        for heir, rows in hold.successors.items():
+            context.record(r.SuccessorsHeld(context.now, heir.id, number, r.pack(rows)))
+        if removal := hold.removal:
+            if context.catalog.campaigns[removal.campaign].facts.collects_unreplaced:
+                context.record(r.CollectGiven(context.now, removal.campaign, False))
+            context.record(replace(removal, at=context.now, hold=number))
+        taken.finish()
 
     def gone(self, node: LiveNode) -> None:
         for hold in self._by_id.values():
@@ -115,6 +142,7 @@ class Hold:
         self._context, self._holds, self._root, self._id = context, holds, root, number
         self._copies, self.remover = copies, remover
         self._is_securing = self._is_finishing = False
+        self._is_saved = False  # the holders have the hold on their disks
         self._is_checked = False  # this leader has had all the copies read through
         self._lost_successors = ""  # words for any that were lost after the decision
         self._missed = defaultdict[Campaign, list[int]](list)  # by a look since the removal
@@ -189,6 +217,7 @@ class Hold:
         """Carry out the removal, if one was decided, and then release the successors."""
         self._is_finishing = True
         if not self._is_securing:
+            self._holds.saved.save(self._id, self._successors, self.removal)
             routines.run(self._context, self._finish())
 
     def _secure(
@@ -257,7 +286,9 @@ class Hold:
                     )
             self._is_checked = not lost
         self._lost_successors = lost * wanted()
-        return not self._lost_successors
+        if not (self._lost_successors or self._is_saved):
+            self._is_saved = not wanted() or (yield from self._copies.have_saved(self._successors))
+        return self._is_saved and not self._lost_successors
 
     def _remove_some(self, campaign: Campaign) -> Routine[None]:
         context, removal = self._context, self.removal
@@ -284,7 +315,8 @@ class Hold:
         if unvouched(heir):
             return
         rows = self._held(heir)
-        self._release(heir, rows[~kept(heir, rows)])  # no node has them
+        bare, _ = yield from self._copies.search_nodes(heir, rows[~kept(heir, rows)])
+        self._release(heir, bare)
         while len(rows := self.to_look_for(heir)[:LOOK_OUTPUTS]):
             sighting = Sighting(np.zeros(len(rows), np.bool_))
             if heir.destination:

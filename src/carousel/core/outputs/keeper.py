@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Sequence
 from itertools import islice
-from typing import TypeGuard
 
 import numpy as np
 
@@ -35,16 +34,6 @@ DEGRADED_CAMPAIGNS_SHOWN = 3
 _VOIDING = (r.Phase.CANCELLED, r.Phase.SUSPENDED)
 _ANY_NEED = (Need.MOVE, Need.SPREAD, Need.COPY, Need.STRANDED, Need.MISSING)
 
-_EndOfDoubt = r.ManifestsRead | r.OutputsAccepted | r.OutputsFlagged | r.OutputsUnflagged
-
-
-def _may_end_doubt_of_holds(record: r.Record) -> TypeGuard[_EndOfDoubt]:
-    if isinstance(record, r.OutputsFlagged):
-        return bool(record.flags & r.TaskFlag.COLLECTED)
-    if isinstance(record, r.OutputsUnflagged):
-        return bool(record.flags & r.TaskFlag.DOOMED)
-    return isinstance(record, r.ManifestsRead | r.OutputsAccepted)
-
 
 class OutputKeeper:
     def __init__(self, context: Context) -> None:
@@ -76,6 +65,7 @@ class OutputKeeper:
         if question := self._questions.pop(getattr(message, "token", 0), None):
             question[1](message)
         elif isinstance(message, m.StorageHello):
+            self.deliveries.holds.greet(node, message.holds)
             # Whatever it told an earlier connection may have been lost with it.
             self._reconciler.start(peer, check=True)
             self._needs.review_nodes()
@@ -175,8 +165,6 @@ class OutputKeeper:
             self._needs.review_nodes()
         elif isinstance(record, r.PhaseChanged) and record.phase in _VOIDING:
             self._list_own(record.campaign)
-        if self._context.catalog.site.restored_floor and _may_end_doubt_of_holds(record):
-            self._list_after_restore(campaigns[record.campaign].root)
 
     def advance(self) -> None:
         context, needs = self._context, self._needs
@@ -360,12 +348,6 @@ class OutputKeeper:
     def _list_own(self, campaign: int) -> None:
         for peer in self._context.node_at:
             self._reconciler.start_for(peer, campaign)
-
-    def _list_after_restore(self, root: Campaign) -> None:
-        """Collect the copies that stayed in case a forgotten `collect` was holding them."""
-        if root.facts.manifests_read is not None and not verdicts.may_lack_holds(root):
-            for member in root.family:
-                self._list_own(member.id)
 
     def _tidy_full_nodes(self) -> None:
         context = self._context

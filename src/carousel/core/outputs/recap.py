@@ -42,6 +42,8 @@ def take_in(
 def _flag(context: Context, member: Campaign, entries: list[Entry]) -> None:
     lasts = list({entry.task_id: entry for entry in entries}.values())
     doomed = _tasks(entries, "collected")
+    if member.facts.collects_unreplaced and not flagged(member, doomed, TaskFlag.DOOMED).all():
+        context.record(r.CollectGiven(context.now, member.id, False))  # that was another `collect`
     record_listed(context, member, entries)
     for kind, tasks, flags in (
         (r.OutputsUnflagged, _tasks(lasts, *_STANDING), TaskFlag.RETRACTED),

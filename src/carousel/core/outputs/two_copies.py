@@ -1,6 +1,6 @@
 """Sees to it that two storage nodes have checked copies of held outputs."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from itertools import count
 
@@ -10,10 +10,10 @@ from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.context import Context, Heard, Sighting
 from carousel.core.outputs.needs import Need, Needs, Tasks, Worth, kept, keys_of
 from carousel.core.outputs.repair import SLOWEST_BYTES_PER_S
-from carousel.core.outputs.routines import Resume, Routine, pause
+from carousel.core.outputs.routines import Resume, Routine, Start, pause
 from carousel.core.peers.node import LiveNode
 from carousel.protocol.base import Message
-from carousel.protocol.storage import CheckOutputs, OutputsChecked
+from carousel.protocol.storage import CheckOutputs, OutputsChecked, SaveHolds
 
 Ask = Callable[[LiveNode, int, Message, Callable[[Message | None], None]], None]
 
@@ -53,7 +53,7 @@ class TwoCopies:
                     sighting = yield partial(self._read_back, campaign, bare)
                 if not (outage := sighting.trouble):
                     missed = bare[~(sighting.seen | sighting.put_off)]
-                    missed, outage = yield from self._search_nodes(campaign, missed)
+                    missed, outage = yield from self.search_nodes(campaign, missed)
                     lacking = np.union1d(lacking, missed)
                     tasks = np.setdiff1d(tasks, lacking)
                 if sighting.put_off.any():
@@ -67,7 +67,17 @@ class TwoCopies:
         self.outage = ""
         return np.union1d(lacking, tasks)
 
-    def _search_nodes(self, campaign: Campaign, tasks: Tasks) -> Routine[tuple[Tasks, str]]:
+    def have_saved(self, successors: dict[Campaign, Tasks]) -> Routine[bool]:
+        """Tell whether each holder has on its disk the holds that it has been told to save."""
+        context = self._context
+        holders = {node for it, rows in successors.items() for node in it.holders[rows].flat}
+        asked = {int(node): SaveHolds(context.new_id()) for node in sorted(holders - {NO_NODE})}
+        answers = (yield partial(self._ask_all, asked, 0)) if asked else {}
+        silent = [context.nodes[node].facts.name for node in asked if node not in answers]
+        self.outage = f"{silent[0]} has copies of successors, and does not answer" if silent else ""
+        return not silent
+
+    def search_nodes(self, campaign: Campaign, tasks: Tasks) -> Routine[tuple[Tasks, str]]:
         """Take up the copies of holds that a restore has forgotten. Return the tasks of which no
         node has such a copy, and words for any node that did not answer.
         """
@@ -77,7 +87,7 @@ class TwoCopies:
         if not (len(older) and nodes):
             return tasks, ""
         asked = dict.fromkeys(nodes, older)
-        missing: dict[int, list[int]] = yield partial(self._ask_all, campaign, asked)
+        missing: dict[int, list[int]] = yield self._check_all(campaign, asked)
         for node, attempts in missing.items():
             found = self.bare(campaign, older[~np.isin(campaign.attempt[older], attempts)])
             needs.set_holders(campaign, found, np.full((len(found), 2), [node, NO_NODE], np.int16))
@@ -97,7 +107,7 @@ class TwoCopies:
         """
         holders = campaign.holders[tasks]
         asked = {node: tasks[(holders == node).any(axis=1)] for node in np.unique(holders).tolist()}
-        missing: dict[int, list[int]] = yield partial(self._ask_all, campaign, asked)
+        missing: dict[int, list[int]] = yield self._check_all(campaign, asked)
         unchecked, outage = tasks[:0], ""
         for node, its in asked.items():
             if node in missing:
@@ -109,7 +119,17 @@ class TwoCopies:
             unchecked = np.union1d(unchecked, its)
         return unchecked, outage
 
-    def _ask_all(self, campaign: Campaign, asked: dict[int, Tasks], resume: Resume) -> None:
+    def _check_all(self, campaign: Campaign, asked: dict[int, Tasks]) -> Start:
+        questions = {
+            node: CheckOutputs(self._context.new_id(), keys_of(campaign, its), deep=True)
+            for node, its in asked.items()
+        }
+        most_bytes = campaign.mean_output_bytes * max(map(len, asked.values()))
+        return partial(self._ask_all, questions, most_bytes)
+
+    def _ask_all(
+        self, asked: Mapping[int, CheckOutputs | SaveHolds], most_bytes: float, resume: Resume
+    ) -> None:
         """`resume` gets the attempts that each node lacks, by the nodes that answered in time."""
         context, awaited, missing = self._context, set(asked), dict[int, list[int]]()
 
@@ -126,9 +146,7 @@ class TwoCopies:
                 if not awaited:
                     end()
 
-        most_bytes = campaign.mean_output_bytes * max(map(len, asked.values()))
         limit_s = context.durations.repair_order_s + most_bytes / SLOWEST_BYTES_PER_S
         context.timers.set(context.now + limit_s, end)
-        for node, its in asked.items():
-            question = CheckOutputs(context.new_id(), keys_of(campaign, its), deep=True)
+        for node, question in asked.items():
             self._ask(context.nodes[node], question.token, question, partial(heard, node))

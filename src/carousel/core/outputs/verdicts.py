@@ -8,11 +8,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
-from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import COMMITTED, Catalog
-from carousel.core.catalog.succession import unvouched
 from carousel.core.outputs.needs import Tasks, kept
-from carousel.core.outputs.owed import to_collect
 from carousel.protocol.storage import NAMELESS, OutputKey, OutputListing
 
 Column = Sequence[int] | NDArray[Any]
@@ -34,13 +31,10 @@ class Found:
         """Those that can never win, or were delivered and dropped, and that no `collect` holds.
 
         An attempt from `next_id` on is a later leader's, and this one knows nothing of its task.
-        One from before a restore may have won, or been held, in the part of the log that was lost.
+        One from before a restore may have won in the part of the log that was lost.
         """
         judged = (restored_floor <= self.attempts) & (self.attempts < next_id)
         wanted = kept(self.campaign, self.tasks) | np.isin(self.tasks, self.campaign.held())
-        older = self.won() & ~wanted & (self.attempts < restored_floor)
-        if older.any() and may_lack_holds(self.campaign):
-            wanted |= older
         return np.where(self.won(), ~wanted, judged & ~self.may_win())
 
     def may_win(self) -> NDArray[np.bool_]:
@@ -57,19 +51,6 @@ class Found:
     def won(self) -> NDArray[np.bool_]:
         same: NDArray[np.bool_] = self.campaign.attempt[self.tasks] == self.attempts
         return same & (self.campaign.state[self.tasks] >= COMMITTED)
-
-
-def may_lack_holds(campaign: Campaign) -> bool:
-    """Tell whether a removal that a restore has forgotten may rest on the family's dropped outputs.
-
-    Only the manifests tell of such a removal. Its outputs are then doomed again, and get new holds.
-    """
-    family = [] if campaign.sealed else campaign.root.family
-    return any(
-        unvouched(it) or (to_collect(it, slice(None)) & (it.state > COMMITTED)).any()
-        for it in family
-        if it.facts.counts[TaskState.SUPERSEDED]
-    )
 
 
 def by_campaign(
