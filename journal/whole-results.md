@@ -75,7 +75,7 @@ A model tester that had not written this code tried it on real processes for 30 
 - A hold for room ended with the right sum in all 7 shapes: after a failover, a redo and a restore, and with `drop`, a second step, a chain and an open parent. A hold for 1,040 files lasted through a failover and a restore.
 - The 9 campaigns with `[inputs]` in the manual and examples of 0.5.0 passed the check of commands. Five half-finished campaigns of 0.5.0 ended, and took repeats, new steps and a redo.
 - Remainders of campaigns and of steps kept a table's datasets.
-- Of 12 functions that read `task.inputs` in different ways, none failed wrongly. A function that uses `task.input` and reads the others from `$CAROUSEL_INPUTS_FILE` does fail. One that reads only `$CAROUSEL_INPUT` passes.
+- Of 12 functions that read `task.inputs` in different ways, none failed wrongly. A function that uses `task.input` and reads the others from `$CAROUSEL_INPUTS_FILE` does fail. One that read only `$CAROUSEL_INPUT` passed, [which has since ended](#the-variable-of-the-first-input).
 
 **What it found.** [Seven more wrong results with exit 0](bugs/groups-gave-wrong-results.md#found-by-a-second-reading) are fixed. Most needed no choice. These did:
 
@@ -96,5 +96,39 @@ The check of earlier steps is coarse: any split of a dataset that a step has joi
 A route's pattern is struck off as manifests list files, and the first match is a record. A search of the ledger, as for steps, would have had to read every ended campaign again under each leader.
 The campaign ends with exit 7 and is not held, since its files are safe and nothing waits for it.
 
-**Left open.** A step still runs before a misspelt pattern is known: with `with_raw`, 7 of 8 results were delivered before exit 3. To wait for each pattern's first match would stop a sound step with a rare pattern, and a paced parent with it.
-Interleaved groups are still held: six datasets of four outputs were held when interleaved, and ended when each lay together.
+**Left open.** Interleaved groups are still held: six datasets of four outputs were held when interleaved, and ended when each lay together.
+
+## No task before each pattern has matched
+
+The check at the parent's end came too late. With `with_raw`, 7 of 8 results had been delivered without the misspelt pattern's files before `wait` exited with 3.
+
+Until the parent ends, a misspelt pattern and a rare one look the same: the outputs so far can be equal, and only a later output tells them apart. So a step must wait for both or run for both, unless its owner says which it is.
+
+| option | verdict |
+| --- | --- |
+| Run, and check at the end | The earlier rule. It delivers wrong results |
+| Run, but deliver nothing until each pattern has matched | The results still count as committed, later steps read them, and intermediate inputs are deleted. The work is wasted too |
+| Demand a match in each output | It refuses a pattern that rightly matches in only some outputs |
+| Wait for the first N outputs, and then run | Any N is wrong for some rare pattern, in silence |
+| **Run nothing until each pattern has matched once. The owner can call a pattern optional** | Chosen |
+
+Only the first and last rows were built. A parent whose first output has all the files costs its step no wait.
+
+**Cost.** A rare pattern that is not in `optional_files` delays the step until its first match. If the parent is paced, or the step keeps raw files, the room may run out first. Both are then `held`, and `why` gives the one command that ends the hold.
+Each new leader searches the ledger up to the first match, and the step waits for that search.
+
+`amend --optional-files` took the place of `--drop-pattern`. To drop a pattern changed what a step reads, so it was safe only after the parent's end, and needed a check of its own. An optional pattern is still read, so the command is safe at any time.
+Samples are now checked too, since a trial is the cheapest place to find a slip.
+
+## The variable of the first input
+
+`$CAROUSEL_INPUT` was set in every task. Submission counts it where the command has it, but cannot see it inside a function or a sent script. So both passed with one of three files read.
+
+| for a program whose command names no input, in a task with several | verdict |
+| --- | --- |
+| Leave the variable unset | Python fails, but a shell's `cat $CAROUSEL_INPUT` reads an empty standard input, and exits with 0 |
+| Note a function's look-up in `os.environ` | It misses scripts, and a function's children |
+| Give a path in a folder that does not exist | A program that lists the files beside its input would find none, in silence |
+| **Give the first path with words after it** | Chosen. Any open fails, with an error that has the remedy. The folder and the stem stay right |
+
+A command that names `{inputs}` or `{input0}` keeps the true path, since its author has accounted for the inputs.

@@ -50,6 +50,19 @@ def test_a_task_table_must_name_all_its_inputs_too(carousel):
     carousel("submit", carousel.campaign("pairs", FIRST, inputs | {"shared": "/a/a1"}), "--wait")
 
 
+@pytest.mark.parametrize("kind", ["function", "script"])
+@pytest.mark.parametrize(("files", "status"), [(3, 3), (1, 0)])
+def test_a_program_cannot_pass_by_reading_the_variable_of_the_first(carousel, kind, files, status):
+    code = "import os\ndef run(_): _ = open(os.environ['CAROUSEL_INPUT'])\n"
+    (carousel.folder / "first.py").write_text(code)
+    (carousel.folder / "first.sh").write_text("cat $CAROUSEL_INPUT > $CAROUSEL_OUTPUT/x\n")
+    command = ["{function}", "first:run"] if kind == "function" else ["sh", "{sent}/first.sh"]
+    inputs, name = {"datasets": "b", "files_per_task": files}, f"{kind}-of-{files}"
+    file = carousel.campaign(name, command, inputs, send=["first.py", "first.sh"], retries=0)
+    carousel("submit", file, "--wait", status=status)
+    assert not status or "so_use_CAROUSEL_INPUTS_FILE" in carousel("failures", name)
+
+
 @pytest.mark.parametrize(("paths", "status"), [("[task.input]", 3), ("list(task.inputs)", 0)])
 def test_a_function_cannot_pass_by_reading_the_first_of_a_group(carousel, paths, status):
     name = f"function{status}"
@@ -97,6 +110,7 @@ def test_each_pattern_of_a_step_must_match(carousel):
     on_tape = carousel.campaign("typo", ALL, {"datasets": "[^a]"})
     assert "write [!a]" in carousel("submit", on_tape, status=2)
     step(carousel, "typo", "made", files=["line*", "[!x]og"])
+    step(carousel, "rare", "made", files=["line*"], optional_files=["core.*"])
 
 
 def test_a_step_that_came_with_its_parent_is_held_for_such_a_pattern(carousel):
@@ -104,8 +118,8 @@ def test_a_step_that_came_with_its_parent_is_held_for_such_a_pattern(carousel):
     files = [carousel.campaign("both", reco("good"), {"datasets": "*"})]
     carousel("submit", *files, carousel.campaign("late", ALL, inputs))
     assert "matches 'lgo*'" in carousel("wait", "late", status=3)
-    assert "matches files" in carousel("amend", "late", "--drop-pattern=line*", status=2)
-    carousel("amend", "late", "--drop-pattern=lgo*")
+    assert "no step with 'log*'" in carousel("amend", "late", "--optional-files=log*", status=2)
+    carousel("amend", "late", "--optional-files=lgo*")
     carousel("wait", "late")
 
 

@@ -613,9 +613,9 @@ class ProductionTrial(Trial):
             if campaign.step and campaign.reads_tape:  # its others must come back by themselves
                 reader = leader.engine.scheduler.production.readers[campaign.id]
                 rows = reader.follower.hopeless().tolist()
-            if drop := next((x for x in row.why.commands if "--drop-pattern" in x), None):
-                _, _, step, *options = shlex.split(drop)
-                change = c.SettingsChange(drop_patterns=[it.partition("=")[2] for it in options])
+            if cure := next((x for x in row.why.commands if "--optional-files" in x), None):
+                _, _, step, *options = shlex.split(cure)
+                change = c.SettingsChange(optional_files=[it.partition("=")[2] for it in options])
                 order(c.Amend(campaign=step, settings=change))
             elif campaign.step and rows and row.state != "cancelled":
                 redo = c.Redo(

@@ -159,7 +159,7 @@ def amend(
     max_running: settings.MaxRunning = None,
     files_per_task: settings.FilesPerTask = None,
     bytes_per_task: settings.BytesPerTask = None,
-    drop_pattern: settings.DropPattern = None,
+    optional_files: settings.OptionalFiles = None,
     final_exit_codes: settings.FinalCodes = None,
     temporary_exit_codes: settings.TemporaryCodes = None,
     may_fail: settings.MayFail = None,
@@ -188,7 +188,7 @@ def amend(
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
         keep_logs=keep_logs, trace_processes=trace_processes, discard_unread=discard_unread,
         max_running=max_running, container=container, gpus=gpus, files_per_task=files_per_task,
-        drop_patterns=drop_pattern or [],
+        optional_files=optional_files or [],
     )  # fmt: skip
     change = commands.Amend(
         campaign=campaign,

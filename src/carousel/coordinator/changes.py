@@ -99,21 +99,6 @@ async def _check_new_label(leading: LeaderContext, change: Amend | Redo) -> None
         await asyncio.to_thread(mixing.require_one_dataset, chain, catalog.files.datasets)
 
 
-def _check_dropped_patterns(leading: LeaderContext, amend: Amend) -> None:
-    """To drop a pattern that matches would change what the step's tasks read."""
-    if not (amend.settings and amend.settings.drop_patterns):
-        return
-    step = leading.catalog.campaign(amend.campaign)
-    reader = leading.engine.scheduler.production.readers.get(step.id)
-    unmatched = reader.former.matches.unmatched if reader else []
-    written = step.spec.outputs_of.files if step.spec.outputs_of else []
-    for pattern in set(amend.settings.drop_patterns).intersection(written).difference(unmatched):
-        raise Conflict(
-            f"{pattern!r} matches files, or may yet do so. A pattern can be dropped only once "
-            f"`carousel why {step.name}` says that it has matched nothing"
-        )
-
-
 async def _resolve(
     leading: LeaderContext,
     submission: Submission,
@@ -369,8 +354,6 @@ async def command(leading: LeaderContext, command: Command, caller: Caller) -> O
     if isinstance(command, Amend | Redo):
         await _check_new_command(leading, command)
         await _check_new_label(leading, command)
-    if isinstance(command, Amend):
-        _check_dropped_patterns(leading, command)
     if change := isinstance(command, Amend) and command.destination:
         if change.url is not None:
             destination.check_url(change.url)

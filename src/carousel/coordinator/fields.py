@@ -7,9 +7,8 @@ import numpy as np
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.outputs.parcels import datasets_of
-from carousel.protocol.arity import NEEDED_FIELD, outputs_among
+from carousel.protocol.arity import NEEDED_FIELD, Naming, outputs_among
 from carousel.protocol.commands import is_external
-from carousel.protocol.shell import function_of
 from carousel.protocol.worker import Attempt
 
 
@@ -22,7 +21,7 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     is_leased = is_external(campaign.spec.command)
     wants_dataset |= is_leased and not root.facts.declared.leases_mixed
     arity = root.facts.declared.arity_under(root.spec)
-    has_to_count = arity.needed > 1 and (is_leased or any(map(function_of, commands)))
+    has_to_count = arity.needed > 1 and (is_leased or not all(map(_names_an_input, commands)))
     has_to_count |= arity.by_outputs
     if not (wants_dataset or root.tasks.columns or has_to_count):
         return
@@ -36,3 +35,7 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
         columns[NEEDED_FIELD] = [str(arity.needed + more) for more in further]
     for row, attempt in enumerate(attempts):
         attempt.fields = {name: cells[row] for name, cells in columns.items()}
+
+
+def _names_an_input(command: list[str]) -> bool:
+    return Naming.of(command).names_any

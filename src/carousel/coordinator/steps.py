@@ -64,23 +64,27 @@ def _raw_tasks(catalog: Catalog, name: str, new: Mapping[str, Candidate]) -> Tas
 
 def require_matches(pages: Pages, reading: Reading, parent_is_final: bool) -> None:
     """Refuse a pattern that matches nothing in the parent's outputs. While the parent may make
-    more, one pattern that matches is enough: the step is held later if another never does.
+    more, one pattern that matches is enough: the step runs no task until the others do.
     """
     commits = pages.commits().filter(pl.col("campaign").is_in(pages.only or ()))
     name, log = pl.col("files").struct.field("name"), pl.format(LOG_NAME, "attempt")
     names = commits.select("attempt", "files").explode("files").filter(name != log).select(name)
     unmatched, examples = Unmatched(reading.files), list[str]()
+
+    def lacking() -> list[str]:
+        return [it for it in unmatched.patterns if it not in reading.optional_files]
+
     for some in (names.head(NAMES_AT_ONCE), names.unique()):  # mostly, the first few settle it
         for part in some.collect().to_series().to_frame().iter_slices(NAMES_AT_ONCE):
             listed = part.to_series().to_list()
-            if unmatched.strike_off(listed) and not (parent_is_final and unmatched.patterns):
+            if unmatched.strike_off(listed) and not (parent_is_final and lacking()):
                 return
             examples = examples or listed[:MAX_EXAMPLES]
     if len(unmatched.patterns) < len(set(reading.files)):  # empty folders come only with a file
         for tree in commits.select(pl.col("tree").drop_nulls().unique()).collect().to_series():
             unmatched.strike_off(Tree.decoded(tree).empty_folders)
-    if examples and unmatched.patterns:
-        patterns = " or ".join(map(repr, list(unmatched.patterns)[:MAX_EXAMPLES]))
+    if examples and lacking():
+        patterns = " or ".join(map(repr, lacking()[:MAX_EXAMPLES]))
         raise BadInput(
             f"no output of {reading.campaign} has a file that matches {patterns}; they have such "
             f"as {', '.join(examples)}"

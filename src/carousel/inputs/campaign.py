@@ -53,7 +53,7 @@ _FILE_READERS = {
     "dirac": listings.read_dirac,
 }
 _SOURCES = (*_FILE_READERS, "tasks", "datasets", "files", "outputs_of")
-_ONLY_WITH = {"columns": "tasks", "with_raw": "outputs_of"}
+_ONLY_WITH = {"columns": "tasks", "with_raw": "outputs_of", "optional_files": "outputs_of"}
 _NO_ROWS = pa.table({"name": pa.array([], pa.string())})
 ANY_FOLDER = "*/"
 # An earlier number is a date without its dashes, or a count of days.
@@ -63,6 +63,7 @@ _EARLIEST_UNIX_TIME = 10**9
 class _Inputs(Strict, frozen=True, kw_only=True):
     datasets: Names | None = None
     files: Names | None = None
+    optional_files: Names | None = None
     shared: Names | None = None
     columns: Names | None = None
     list: str | None = None
@@ -108,7 +109,8 @@ def read_as_repeat(
     if inputs.outputs_of:
         reading = Reading(
             campaign=inputs.outputs_of,
-            files=inputs.files or [],
+            files=[*(inputs.files or ()), *(inputs.optional_files or ())],
+            optional_files=inputs.optional_files or [],
             files_per_task=inputs.files_per_task,
             bytes_per_task=inputs.bytes_per_task,
             shared=_shared_by_all(document, inputs),
@@ -281,12 +283,13 @@ def _refuse_variable(document: Document, keys: Keys, value: object) -> None:
 
 def _pattern_fault(document: Document, inputs: _Inputs, to: Destination | None) -> BadInput | None:
     found: dict[Keys, Sequence[str] | None] = {
-        ("inputs", key): getattr(inputs, key) for key in ("datasets", "files", "shared")
+        ("inputs", key): getattr(inputs, key)
+        for key in ("datasets", "files", "optional_files", "shared")
     }
     for number, route in enumerate(to.routes if to else ()):
         found["destination", "routes", number, "files"] = route.files
     for keys, written in found.items():
-        on_tape = keys[0] == "inputs" and not (inputs.outputs_of and keys[1] == "files")
+        on_tape = keys[0] == "inputs" and not (inputs.outputs_of and keys[1] != "shared")
         fault = patterns.fault_in_stars if on_tape else patterns.fault
         for cause in filter(None, map(fault, written or ())):
             return document.error(keys, cause)

@@ -49,6 +49,7 @@ class Naming(NamedTuple):
     """Which inputs a command names."""
 
     numbers: set[int]
+    names_any: bool
     is_counted: bool  # they must be enough: it neither takes all nor excuses itself by {input0}
 
     @classmethod
@@ -59,7 +60,18 @@ class Naming(NamedTuple):
         names_all = not keys.isdisjoint(("inputs", "inputs_file"))
         names_all |= any("CAROUSEL_INPUTS_FILE" in word for word in command)
         finds_others = not names_first and (0 in numbers or not numbers)
-        return cls(numbers | {0} if names_first else numbers, not (names_all or finds_others))
+        numbers |= {0} if names_first else set()
+        return cls(numbers, bool(numbers or names_all), not (names_all or finds_others))
+
+
+def first_variable(naming: Naming, paths: Sequence[str], needed: int) -> str:
+    """Return the value of `CAROUSEL_INPUT`. Nothing has checked a program whose command names no
+    input, so among several inputs it gets a path that cannot be opened, and that says why.
+    An empty value would have a shell's `cat $CAROUSEL_INPUT` succeed.
+    """
+    if naming.names_any or min(needed, len(paths)) == 1:
+        return paths[0]
+    return f"{paths[0]}_is_only_the_first_input_so_use_CAROUSEL_INPUTS_FILE"
 
 
 def outputs_among(inputs: Sequence[Input]) -> list[int]:
@@ -82,7 +94,7 @@ def check_outputs(naming: Naming, inputs: Sequence[Input]) -> None:
 
 def check(command: Sequence[str], arity: Arity) -> None:
     """Refuse a command that would pass over inputs, or take a grouped file for a shared one."""
-    numbers, is_counted = Naming.of(command)
+    numbers, _, is_counted = Naming.of(command)
     highest = max(numbers, default=0)
     if arity.shifts and highest and not arity.fewest == arity.most <= highest:
         further = "the parent's outputs" if arity.by_outputs else "the shared files"

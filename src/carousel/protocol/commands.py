@@ -103,6 +103,7 @@ class Reading(Strict, frozen=True, kw_only=True):
 
     campaign: Name
     files: list[str] = []  # patterns of names within an output; none: all
+    optional_files: list[str] = []  # those of the patterns that need not match any file
     files_per_task: FilesPerTask | None = None
     bytes_per_task: BytesPerTask | None = None
     sample: Annotated[int, Meta(ge=1)] | None = None  # it is a trial, of about so many tasks
@@ -191,7 +192,7 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     # These two are those of the `Reading` of a step with `group_by`.
     files_per_task: FilesPerTask | None = None
     bytes_per_task: BytesPerTask | None = None
-    drop_patterns: list[str] = []  # of a step's `files`; each must have matched nothing
+    optional_files: list[str] = []  # these join those of a step's `Reading`
 
 
 class Command(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag=True):

@@ -8,7 +8,7 @@ from pathlib import PurePath
 
 from carousel.errors import BadInput
 from carousel.protocol import shell
-from carousel.protocol.arity import NEEDED_FIELD, Naming, check_outputs
+from carousel.protocol.arity import NEEDED_FIELD, Naming, check_outputs, first_variable
 from carousel.protocol.template import Invocation, Template, Values, check_depth
 from carousel.protocol.worker import Attempt, Payload, log_name
 from carousel.worker import function_host, shortcut
@@ -80,12 +80,13 @@ class Program:
         env = dict.fromkeys(self._folder_names, work := f"{folder}/work")
         if "TMPDIR" in env and not self.container:  # that may have a /tmp of its own
             env["TMPDIR"] = shortcut.to(work, os.path.dirname(folder))
+        needed = int(values.fields.get(NEEDED_FIELD, 1))
         env |= {
             "CAROUSEL_CAMPAIGN": values.campaign,
             "CAROUSEL_REVISION": str(payload.revision),
             "CAROUSEL_TASK": values.task,
             "CAROUSEL_ATTEMPT": str(values.attempt),
-            "CAROUSEL_INPUT": values.inputs[0],
+            "CAROUSEL_INPUT": first_variable(self._naming, values.inputs, needed),
             "CAROUSEL_INPUTS_FILE": values.inputs_file,
             "CAROUSEL_OUTPUT": values.output,
             "CAROUSEL_COUNTERS": f"{folder}/{COUNTERS_FILE}",

@@ -33,7 +33,7 @@ _FOR_WORKERS = {
 }  # fmt: skip
 _IMAGE = re.compile(r"(/|[a-z]+://)[^\0]+")
 _LIMITS = ("files_per_task", "bytes_per_task")  # which are in `outputs_of`
-_MERGED = ("env", "send", "sent", "drop_patterns")  # the other settings are replaced whole
+_MERGED = ("env", "send", "sent", "optional_files")  # the other settings are replaced whole
 
 
 def check(spec: CampaignSpec, pools: Collection[str]) -> None:
@@ -96,9 +96,10 @@ def reconfigure(
             raise BadInput(f"{campaign.name} sends no file named {name!r}")
     if limits := {key: given.pop(key) for key in _LIMITS if key in given}:
         given["outputs_of"] = _with_limits(campaign, limits)
-    if dropped := change.drop_patterns:
-        given["outputs_of"] = _without(given.get("outputs_of") or campaign.spec.outputs_of, dropped)
-        what = ", ".join(filter(None, [what, *(f"pattern {it!r} dropped" for it in dropped)]))
+    if optional := change.optional_files:
+        reading = given.get("outputs_of") or campaign.spec.outputs_of
+        given["outputs_of"] = _with_optional(campaign, reading, optional)
+        what = ", ".join(filter(None, [what, *(f"{it!r} need not match" for it in optional)]))
     records: list[r.Record] = []
     specs: dict[Campaign, CampaignSpec] = {}
     for member in campaign.with_its_redos:
@@ -141,10 +142,14 @@ def _with_limits(campaign: Campaign, limits: dict[str, int]) -> Reading:
     return replace(reading, **limits)
 
 
-def _without(reading: Reading | None, dropped: list[str]) -> Reading:
-    if not (reading and (kept := [it for it in reading.files if it not in dropped])):
-        raise BadInput("only a step can drop a pattern, and it must keep at least one")
-    return replace(reading, files=kept)
+def _with_optional(campaign: Campaign, reading: Reading | None, patterns: list[str]) -> Reading:
+    strange = [it for it in patterns if not (reading and it in reading.files)]
+    if strange or not reading:
+        raise BadInput(
+            f"{campaign.name} is no step with {strange[0]!r} among its `files`. To read other "
+            "files, submit it again under a new name"
+        )
+    return replace(reading, optional_files=sorted({*reading.optional_files, *patterns}))
 
 
 def _new_revisions(

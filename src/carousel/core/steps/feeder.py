@@ -48,7 +48,9 @@ class Feeder:
         step: Step,
         selection: Selection,
         listings: Listings,
+        matches: Matches,
     ) -> None:
+        self._matches = matches
         self._context, self._queues, self._queue, self._step = context, queues, queue, step
         self._selection, self._listings, self._campaign = selection, listings, queue.campaign
         self._sources: dict[int, list[_Source]] = {}  # by row
@@ -78,6 +80,10 @@ class Feeder:
         reading = self._campaign.spec.outputs_of
         return bool(reading and reading.shared) and not (self.shared and self.shared.files)
 
+    @property
+    def _must_wait(self) -> bool:
+        return self.lacks_shared or self._matches.in_doubt
+
     def offer(self, rows: Ints) -> None:
         if len(rows):
             self._offered.append(rows)
@@ -93,7 +99,7 @@ class Feeder:
     def advance(self) -> None:
         if self.shared:
             self.shared.advance()
-        if self._reading or self.lacks_shared:
+        if self._reading or self._must_wait:
             return
         if self._files >= WINDOW_FILES:
             self._requeue_strays()
@@ -115,7 +121,7 @@ class Feeder:
     def inputs(self, row: int) -> list[Input] | None:
         """For an attempt. With None, the task is queued again when it can run."""
         context, inputs = self._context, list[Input | None]()
-        if row not in self._sources or self.lacks_shared:
+        if row not in self._sources or self.lacks_shared or self._matches.in_doubt:
             self._strayed |= row in self._sources
             self.offer(np.array([row]))
             context.wake(context.now)
@@ -292,18 +298,24 @@ class RawFeeder(Feeder):
     outputs. The window takes only tasks that have both, so it cannot fill with some that wait.
     """
 
-    def __init__(self, follower: Follower, matches: Matches, *feeding: Any) -> None:
+    def __init__(self, follower: Follower, *feeding: Any) -> None:
         super().__init__(*feeding)
-        self._follower, self._matches = follower, matches
+        self._follower = follower
         self._holds_all = False  # because a pattern has matched nothing
 
+    @property
+    def _must_wait(self) -> bool:
+        """A task that keeps its files on disk, and cannot run, has to be held."""
+        return self.lacks_shared or self._matches.searching
+
     def advance(self) -> None:
-        if self._holds_all and not self._matches.unmatched:
+        if self._holds_all != bool(self._matches.unmatched) and not self._matches.searching:
+            self._holds_all = not self._holds_all
+            self.forget(list(self._sources))
+            self.search()
             self._follower.superseded()
             self._follower.consider(None)
-        self._holds_all = bool(self._matches.unmatched)
-        if not self._matches.searching:
-            super().advance()
+        super().advance()
 
     def offer(self, rows: Ints) -> None:
         super().offer(self._queues.with_files(self._queue, rows))

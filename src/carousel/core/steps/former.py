@@ -85,6 +85,7 @@ class Former:
         self._selection, self._listings = chooser, files
         self._versions = step.parent.versions
         self.matches = Matches(context, campaign, chooser, files)
+        self._in_doubt = False  # of a pattern, so that all outputs wait in groups
         self._seen = Column(np.uint8)  # by key: GATHERED, PASSED or 0
         self._arrived: list[int] = []  # keys of outputs that may be new
         self._cursor: int | None = 0  # the next key of a search for those that did not arrive
@@ -115,7 +116,7 @@ class Former:
     @property
     def may_cut(self) -> bool:
         """Say whether a group may get several tasks."""
-        return self._has_leave_to_cut or self.was_cut_unasked
+        return (self._has_leave_to_cut or self.was_cut_unasked) and not self._in_doubt
 
     @property
     def oversized(self) -> int:
@@ -236,12 +237,17 @@ class Former:
             self._split = self._split_spans()
         more = not all(member.ended for member in parent.family)
         self.matches.advance(parent, parent_has_ended=not more)
+        if self._in_doubt != bool(self.matches.unmatched):
+            self._in_doubt = not self._in_doubt
+            self._scatter()
         may_start = not (campaign.facts.growing or self._full or cascade.spent(campaign))
         if (more or self._split) and may_start:
             context.record(r.Growing(context.now, campaign.id, True))
             self._search_again = True
         if not campaign.facts.growing:
             self._cursor, self._search_again, self._arrived = None, False, []
+            return
+        if self.matches.searching:
             return
         if (
             not (self._full or self._reading)
@@ -251,8 +257,7 @@ class Former:
             if not (self.caught_up or self._reading):
                 context.wake(context.now)
         last = self.has_all = not more and self.caught_up
-        if self._may_lack_files(last):
-            self._record()
+        if self._in_doubt:
             return
         if last and not any(redo.left_undone for redo in parent.family[1:]):
             self._groups = {span: _Group() for span in self._split or ()} | self._groups
@@ -264,12 +269,6 @@ class Former:
         self._record()
         if self._full or (last and not self._groups):
             context.record(r.Growing(context.now, campaign.id, False))
-
-    def _may_lack_files(self, last: bool) -> bool:
-        """Say whether groups are to wait, since a pattern may prove to be misspelt."""
-        if last:
-            return self.matches.searching or bool(self.matches.unmatched)
-        return self.matches.in_doubt and self._selection.group_by == "all"
 
     def _take_in(self) -> None:
         arrived, self._arrived = np.fromiter(dict.fromkeys(self._arrived), np.int32), []
@@ -315,7 +314,6 @@ class Former:
         for key, start in zip(keys.tolist(), starts, strict=True):
             span = range(start, start + width)
             chosen = selection.of(known[key])
-            self.matches.note(known[key])
             files, size_bytes = len(chosen), size_of(chosen)
             self._stirred[span] = None
             if not files:

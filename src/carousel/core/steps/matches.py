@@ -1,8 +1,10 @@
-"""Finds the patterns of a step that match nothing in all its parent's outputs.
+"""Finds the patterns of a step that have matched nothing in its parent's outputs so far.
 
-Nothing is stored. Once the parent has ended, its outputs are searched for the patterns that this
-leader has not seen matched. The first batch mostly settles it.
+Such a pattern may be misspelt, so the step runs no task meanwhile. Nothing is stored: each leader
+searches the outputs, and the first batch mostly settles it. See journal/whole-results.md.
 """
+
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -21,41 +23,46 @@ class Matches:
     ) -> None:
         self._context, self._campaign = context, campaign
         self._selection, self._listings = selection, listings
-        self._cursor: int | None = None  # the search's next key; None until the parent has ended
-        self._reading = self.searching = False
+        self._reading = self.parent_has_ended = False
         self.configure()
 
     def configure(self) -> None:
         """A step in which no pattern matches ends with no task, so one pattern needs no search."""
-        campaign, patterns = self._campaign, set(self._selection.reading.files)
-        is_checked = campaign.facts.declared.strict_inputs and not campaign.is_sample
-        self._unmatched = Unmatched(sorted(patterns) if is_checked and len(patterns) > 1 else ())
-        self._all, self._cursor = len(patterns), None
+        reading = self._selection.reading
+        is_checked = self._campaign.facts.declared.strict_inputs and len(set(reading.files)) > 1
+        required = sorted(set(reading.files).difference(reading.optional_files))
+        self._unmatched = Unmatched(required if is_checked else ())
+        self._has_files = False  # some pattern has matched
+        self._cursor: int | None = 0  # the search's next key. Later commits are noted as they come
 
     @property
-    def in_doubt(self) -> bool:
-        return bool(self._unmatched.patterns)
+    def searching(self) -> bool:
+        return bool(self._unmatched.patterns) and self._cursor is not None
 
     @property
     def unmatched(self) -> list[str]:
-        """Return the patterns that are known to match nothing, if some other pattern matches."""
-        is_known = self._cursor is not None and not self.searching
-        patterns = self._unmatched.patterns
-        return list(patterns) if is_known and len(patterns) < self._all else []
+        """Return the patterns that match no output so far, if some other pattern matches."""
+        return list(self._unmatched.patterns) if self._has_files and self._cursor is None else []
 
-    def note(self, commit: Commit) -> None:
-        if self.in_doubt and (chosen := self._selection.of(commit)):
-            self._unmatched.strike_off(one.file.name for one in chosen)
-            self._unmatched.strike_off(commit.tree.empty_folders)
+    @property
+    def in_doubt(self) -> bool:
+        """Say whether a task would perhaps lack files that its owner means it to have."""
+        return bool(self._unmatched.patterns) and (self._has_files or self._cursor is not None)
+
+    def note(self, commits: Iterable[Commit]) -> None:
+        for commit in commits if self._unmatched.patterns else ():
+            if chosen := self._selection.of(commit):
+                self._has_files = True
+                self._unmatched.strike_off(one.file.name for one in chosen)
+                self._unmatched.strike_off(commit.tree.empty_folders)
 
     def advance(self, parent: Campaign, *, parent_has_ended: bool) -> None:
-        if not (parent_has_ended and self.in_doubt) or self._campaign.ended:
-            self._cursor, self.searching = None, False
+        self.parent_has_ended = parent_has_ended
+        if not self.searching or self._campaign.ended or self._reading:
             return
-        self._cursor, count = self._cursor or 0, parent.versions.count
-        if self._cursor < count and not self._reading:
-            self._cursor = self._search(parent, self._cursor)
-        self.searching = self.in_doubt and self._cursor < count
+        first, count = self._cursor or 0, parent.versions.count
+        end = self._search(parent, first) if first < count else count
+        self._cursor = end if end < count else None
 
     def _search(self, parent: Campaign, first: int) -> int:
         """Look at a batch of outputs, and return the first key that has not been looked at."""
@@ -64,14 +71,14 @@ class Matches:
         keys = keys[parent.versions.states(keys) == TaskState.COMMITTED]
         known, files = self._listings.known, 0
         for place, key in enumerate(keys.tolist()):
-            if key not in known and self.in_doubt:
+            if key not in known and self.searching:
                 self._reading = True
                 self._listings.look_up(keys[place:], self._read)
                 return int(key)
-            if files > BATCH_FILES or not self.in_doubt:
+            if files > BATCH_FILES or not self.searching:
                 end = key
                 break
-            self.note(known[key])
+            self.note([known[key]])
             files += known[key].weight
         self._context.wake(self._context.now)
         return end

@@ -329,6 +329,7 @@ class Production:
         for reader in self._readers_of(root):
             if not reader.campaign.ended:
                 reader.listings.learn(commits)
+                reader.former.matches.note(commits.values())
                 reader.former.arrived(list(commits))
                 reader.feeder.offer(its := reader.rows_reading(keys))
                 if reader.follower:

@@ -32,9 +32,8 @@ class Reader:
         self.selection = selection = Selection(reading)
         self.former = Former(context, campaign, step, selection, self.listings)
         self.follower = Follower(context, entrance, self.queue, step) if step.raw else None
-        feeding = context, queues, self.queue, step, selection, self.listings
-        follower, matches = self.follower, self.former.matches
-        self.feeder = RawFeeder(follower, matches, *feeding) if follower else Feeder(*feeding)
+        feeding = context, queues, self.queue, step, selection, self.listings, self.former.matches
+        self.feeder = RawFeeder(self.follower, *feeding) if self.follower else Feeder(*feeding)
         self.queue.find_inputs_with(self.feeder.inputs)
 
     def rows_reading(self, keys: Ints) -> Ints:
@@ -49,4 +48,5 @@ class Reader:
         if self.follower and not queue.live:  # it waits for room, which the parent may have to make
             return self.campaign.facts.phase != Phase.SUSPENDED
         fed = not queue.open_tasks or (queue.live and self.feeder.caught_up)
+        fed |= bool(self.former.matches.unmatched and not self.follower)
         return self.former.caught_up and fed and not (at_work or self.former.indexing)

@@ -29,7 +29,7 @@ def hold_of(of: Observed, queue: TaskQueue) -> Hold | None:
     reader = of.production.readers.get(queue.id)
     if not reader or queue.campaign.ended:
         return None
-    return _unmatched_pattern(reader) or _too_many_files(reader) or _too_little_room(reader)
+    return unmatched_pattern(reader) or _too_many_files(reader) or _too_little_room(reader)
 
 
 def earlier_cuts(of: Observed, queue: TaskQueue) -> str:
@@ -40,17 +40,21 @@ def earlier_cuts(of: Observed, queue: TaskQueue) -> str:
     return ""
 
 
-def _unmatched_pattern(reader: Reader) -> Hold | None:
-    if not (patterns := reader.former.matches.unmatched[:MAX_PATTERNS_SHOWN]):
+def unmatched_pattern(reader: Reader) -> Hold | None:
+    former, name = reader.former, reader.campaign.name
+    if not (patterns := former.matches.unmatched[:MAX_PATTERNS_SHOWN]):
         return None
-    name = reader.campaign.name
+    is_final = former.matches.parent_has_ended
     message = (
-        f"no output of {reader.step.parent.name} has a file that matches "
-        f"{' or '.join(map(repr, patterns))}. If that is a slip, submit the step again under a new "
-        "name, and then cancel this one. If no such file was due, drop the pattern"
+        f"no output of {reader.step.parent.name} {'has' if is_final else 'so far has'} a file that "
+        f"matches {' or '.join(map(repr, patterns))}, so no task runs. If that is a slip, submit "
+        "the step again under a new name, and then cancel this one. If such files are rare or "
+        "absent, make the pattern optional"
     )
-    drop = shlex.join(["carousel", "amend", name, *(f"--drop-pattern={it}" for it in patterns)])
-    return Hold(held(message, [drop, f"carousel cancel {name}"]), stops=reader.starved)
+    options = (f"--optional-files={it}" for it in patterns)
+    commands = [shlex.join(["carousel", "amend", name, *options]), f"carousel cancel {name}"]
+    stops = reader.starved and (is_final or former.lacks_room)
+    return Hold(held(message, commands), stops, for_room=not is_final)
 
 
 def _too_many_files(reader: Reader) -> Hold | None:

@@ -45,6 +45,8 @@ def waiting_for_parent(of: Observed, queue: TaskQueue) -> Reason:
     if not (reader.starved or queue.runs or queue.ready_tasks()):
         return Why(limit="none", message=f"it is making tasks ready from the outputs of {parent}")
     message = ""
+    if reader.former.matches.unmatched:
+        return _for_a_match(of, queue, reader.step.parent)
     if hold:
         message += f"; {hold.why.message}: `{hold.why.commands[0]}`"
     elif gathered := reader.former.gathered:
@@ -62,7 +64,7 @@ def stopped_by_parent(of: Observed, queue: TaskQueue, *, is_crowded: bool = Fals
     parent, feeder = reader.step.parent, reader.feeder
     if unfinished_supplier(campaign):
         return _for_shared_files(of, campaign, feeder.shared)
-    waits = at_the_pace_of(of, parent)
+    waits = _for_a_match(of, queue, parent)
     if not queue.open_tasks:
         follows, hopeless = campaign.follows(), reader.follower.hopeless()
         follows[hopeless] = False
@@ -72,7 +74,8 @@ def stopped_by_parent(of: Observed, queue: TaskQueue, *, is_crowded: bool = Fals
             return hold.why
         return for_its_owner(campaign) if len(hopeless) else None
     if is_crowded and len(reader.follower.hopeless()):
-        return for_its_owner(campaign)
+        hold = step_holds.hold_of(of, queue)
+        return hold.why if hold else for_its_owner(campaign)
     if reader.listings.trouble or feeder.lacks_shared or feeder.out_of_reach:
         return waiting_for_parent(of, queue)
     return waits if queue.parent_is_sick and queue.slots and not queue.ready_tasks() else None
@@ -82,8 +85,16 @@ def behind_parent(of: Observed, queue: TaskQueue) -> Reason | None:
     """For a step that reads tape, and whose parent has yet to run on the files that are staged."""
     step = queue.campaign.step
     if step and any(of.queues.all[member.id].at_work for member in step.parent.family):
-        return at_the_pace_of(of, step.parent)
+        return _for_a_match(of, queue, step.parent)
     return None
+
+
+def _for_a_match(of: Observed, queue: TaskQueue, parent: Campaign) -> Reason:
+    """For a step that waits for its parent. The cause names any pattern that has yet to match."""
+    if hold := step_holds.unmatched_pattern(of.production.readers[queue.id]):
+        why = replace(hold.why, limit="campaign", blockers=[parent.name], blocked=False)
+        return Behind(why, makers(of, parent))
+    return at_the_pace_of(of, parent)
 
 
 def at_the_pace_of(of: Observed, parent: Campaign, more: str = "") -> Reason:
