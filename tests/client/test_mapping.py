@@ -336,7 +336,7 @@ def test_a_scripts_pool_has_whole_objects_and_cannot_hide_an_unsent_global(clien
     assert ran.stdout == "[[True, False]]\n" and "the global `GOOD` was not sent" in ran.stderr
 
 
-def test_a_changed_module_is_refused_until_the_function_sets_it(client, monkeypatch, tmp_path):
+def test_a_changed_module_fails_the_map_until_the_function_sets_it(client, monkeypatch, tmp_path):
     (source := tmp_path / "thresholds.py").write_text("LEAST = 10")
     monkeypatch.syspath_prepend(tmp_path)
     import thresholds
@@ -346,10 +346,10 @@ def test_a_changed_module_is_refused_until_the_function_sets_it(client, monkeypa
         return thresholds.LEAST
 
     least(None)
-    with pytest.raises(BadInput, match=r"ignore_changes=\['thresholds.LEAST'\]"):
-        client.map(least, files="*000.dat", send=[source])
-    job = client.map(least, files="*000.dat", send=[source], ignore_changes=["thresholds.LEAST"])
-    assert job.results(progress=False) == [3]
+    job = client.map(lambda _: thresholds.LEAST, files="*000.dat", send=[source])
+    with pytest.raises(Incomplete, match=r"ignore_changes=\['thresholds.LEAST'\]"):
+        job.results(progress=False)
+    assert client.map(least, files="*000.dat", send=[source]).results(progress=False) == [3]
 
 
 def test_a_sent_module_keeps_its_cache_and_its_log(client, monkeypatch, tmp_path):

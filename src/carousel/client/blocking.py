@@ -134,7 +134,7 @@ class Client:
         """Have workers call `function(path)` for each file, as in `map(f, datasets=["run*"])`.
 
         The keys are those of a campaign's file, and of its `[inputs]`. It returns at once.
-        It refuses some changes that you have made to a sent module, unless in `ignore_changes`.
+        A task fails if you have changed what it reads of a sent module, unless in `ignore_changes`.
         """
         from carousel.client import mapping
 

@@ -53,7 +53,7 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
     env |= {**({} if keys.get("container") else {"PATH": path}), **keys.pop("env", {})}
     send, ignored = keys.pop("send", []), keys.pop("ignore_changes", [])
     send = [send] if isinstance(send, str | Path) else [*send]
-    own_modules.refuse_changes(send, [ignored] if isinstance(ignored, str) else [*ignored])
+    packed = pack(function, send, [ignored] if isinstance(ignored, str) else [*ignored])
     with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
         campaign = {
             "name": f"{label or 'map'}-{secrets.token_hex(4)}",
@@ -63,7 +63,7 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
             **keys,
             "function": f"{Path(mapped_task.__file__).parent.name}:run",
             "env": env,
-            "send": [*_parts(_pack(function), Path(folder)), *send],
+            "send": [*_parts(packed, Path(folder)), *send],
         }
         return client.submit(AsNamed(campaign)).name
 
@@ -83,9 +83,9 @@ def _refuse_repeats(inputs: dict[str, Any]) -> None:
         raise BadInput(f"`files` has {min(both)!r}, which is `shared`, and would give no result")
 
 
-def _pack(function: Callable[..., object]) -> bytes:
+def pack(function: Callable[..., object], send: list[Any], ignored: list[str]) -> bytes:
     try:
-        return mapped_task.pack(function)
+        return mapped_task.pack(function, lambda code: own_modules.expected(send, ignored, code))
     except (TypeError, pickle.PicklingError) as error:
         raise BadInput(f"the function uses something that cannot be sent: {error}") from error
 

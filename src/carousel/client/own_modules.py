@@ -1,47 +1,65 @@
-"""Refuses a `map` if the caller has changed a module that it sends, which a task imports anew.
+"""Chooses the globals of the caller's sent modules that a mapped task must find unchanged.
 
-The module's source is read, and never run, since an import may have side effects. A value is
-reported only if an import cannot have given it, so other changes go unseen.
+Those are the globals that the function's code can reach by name, less those that this code sets
+itself or that come from the clock or the host. The source is read and never run, since an import
+may have side effects. See journal/bugs/map-ignores-changed-module.md.
 """
 
 import ast
 import contextlib
+import dis
 import os
 import sys
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator
+from importlib.machinery import SourceFileLoader
 from pathlib import Path
-from types import FunctionType, MappingProxyType, ModuleType
+from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
+from carousel.client.mapped_task.fingerprints import Expected, Fingerprints
+from carousel.client.mapped_task.reducers import cannot_be_imported, nested_code
 from carousel.errors import BadInput
 
-_SET_ANY_GLOBAL = {"globals", "locals", "exec"}
-_READING_METHODS = {"get", "items", "keys", "values", "copy", "index", "count"}
-_READING_NODES = ast.Compare, ast.For, ast.comprehension, ast.FormattedValue
+_MUTATORS = {"add", "append", "clear", "discard", "extend", "insert", "pop", "setdefault", "update"}
+_CONSTRUCTORS = {"__init__", "__post_init__", "__new__", "__init_subclass__"}
+_CLOCK = {"time", "time_ns", "perf_counter", "monotonic", "now", "utcnow", "today", "uuid4"}
+_HOST = {"getpid", "gethostname", "node", "uname", "cpu_count", "sched_getaffinity", "getuser"}
+_HOST |= {"mkdtemp", "gettempdir", "executable", "home", "expanduser"}
+_FUNCTIONS = ast.FunctionDef, ast.AsyncFunctionDef
 
 
-def refuse_changes(sent: Collection[str | Path], ignored: Collection[str]) -> None:
-    """Raise BadInput if a task would find other values. `ignored` has names of modules or parts."""
-    trees = dict(_sent_modules(sent))
-    uses = _Uses(trees.values())
-    changed = {
-        f"{module.__name__}.{name}"
-        for module, tree in trees.items()
-        for name in (*_changed_constants(module, tree, uses), *_holders_of_callers_code(module))
-    }
-    if named := sorted(x for x in changed if not any(f"{x}.".startswith(f"{y}.") for y in ignored)):
-        raise BadInput(
-            "a task imports your modules anew, and would not get what you have in "
-            f"{', '.join(named)}. Make such a change in the module's file or inside the function, "
-            "and reload a module that you have edited. If the function then sets the value, or the "
-            f"difference is harmless, give `map` ignore_changes={[*ignored, *named]!r}"
-        )
+def expected(sent: Collection[str | Path], ignored: Collection[str], code: list[Any]) -> Expected:
+    """`code` has the functions and classes of the pickle. `ignored` names modules or globals.
+    Raises BadInput if a file no longer has the code of a function that the task would run.
+    """
+    paths = [os.path.abspath(os.path.expanduser(it)) for it in sent]
+    trees = dict(_sent_modules(paths))
+    graph = _Graph(trees.values())
+    named, assigned = _names_in(code)
+    reached = graph.reach(named)
+    read = graph.reach(reached | graph.decorated)  # a decorator may have registered them
+    unchecked = assigned.union(graph.volatile, *(graph.writes[name] for name in reached))
+    found = Expected({}, [it.__name__ for it in trees], sorted(unchecked), "__subclasses__" in read)
+    fingerprints = Fingerprints(found, map(os.path.dirname, paths))
+    for module, tree in trees.items():
+        values = {
+            name: value
+            for name, value in [*vars(module).items()]
+            if name in read and name not in unchecked and not name.startswith("__")
+            if {module.__name__, f"{module.__name__}.{name}"}.isdisjoint(ignored)
+            if not any(module.__name__.startswith(f"{it}.") for it in ignored)
+            if type(value) is not ModuleType
+        }
+        if values:
+            _refuse_edits(module, tree, values)
+            found.digests[module.__name__] = {n: fingerprints.of(it) for n, it in values.items()}
+    return found
 
 
-def _sent_modules(sent: Collection[str | Path]) -> Iterator[tuple[ModuleType, ast.Module]]:
+def _sent_modules(sent: list[str]) -> Iterator[tuple[ModuleType, ast.Module]]:
     """Yield each imported module whose file is sent, with the syntax tree of that file."""
-    paths = tuple(os.path.realpath(os.path.expanduser(str(it))) + os.sep for it in sent)
+    paths = tuple(os.path.realpath(it) + os.sep for it in sent)
     for module in [*sys.modules.values()] if paths else ():
         if type(module) is not ModuleType or module is sys.modules["__main__"]:
             continue
@@ -51,123 +69,110 @@ def _sent_modules(sent: Collection[str | Path]) -> Iterator[tuple[ModuleType, as
                 yield module, ast.parse(Path(file).read_bytes())
 
 
-class _Uses:
-    """What the sent modules do with each identifier, whichever object it stands for."""
+def _names_in(code: list[Any]) -> tuple[set[str], set[str]]:
+    """Return all names that the pickle's code has, and the attributes that it assigns."""
+    named, assigned = {it.__name__ for it in code}, set[str]()
+    for function in code:
+        if type(function) is FunctionType and cannot_be_imported(function):
+            for it in nested_code(function.__code__):
+                named.update(it.co_names, (text for text in it.co_consts if type(text) is str))
+                stores = (op for op in dis.get_instructions(it) if op.opname == "STORE_ATTR")
+                assigned.update(op.argval for op in stores if it.co_name not in _CONSTRUCTORS)
+    return named, assigned
+
+
+class _Graph:
+    """What the definition of each identifier names and writes, whichever module or class has it."""
 
     def __init__(self, trees: Iterable[ast.Module]) -> None:
-        self.named: set[str] = set()
-        self.assigned: set[str] = set()  # as an attribute
-        self.mutated: set[str] = set()  # or handed to code that may mutate it
-        for parent in (node for tree in trees for node in ast.walk(tree)):
-            for node in ast.iter_child_nodes(parent):
-                if isinstance(node, ast.alias) and node.asname:
-                    self.named.add(node.name)
-                    self.mutated.add(node.name)
-                elif isinstance(node, ast.Name | ast.Attribute):
-                    name = node.id if isinstance(node, ast.Name) else node.attr
-                    if isinstance(node.ctx, ast.Load):
-                        self.named.add(name)
-                        self.mutated.update([] if _only_reads(parent) else [name])
-                    elif isinstance(node, ast.Attribute) or isinstance(parent, ast.AugAssign):
-                        self.assigned.add(name)
+        self._names = defaultdict[str, set[str]](set)
+        self.writes = defaultdict[str, set[str]](set)
+        self.decorated: set[str] = set()
+        self.volatile: set[str] = set()  # each import gives it another value
+        for tree in trees:
+            self._add(tree, "")
+
+    def _add(self, scope: ast.AST, owner: str) -> None:
+        """A class's special methods count as part of the class."""
+        for it in ast.iter_child_nodes(scope):
+            if isinstance(it, _FUNCTIONS):
+                name = owner if owner and it.name.startswith("__") else it.name
+                self._names[name] |= _names(it)
+                self.writes[name] |= _written(it, with_attributes=it.name not in _CONSTRUCTORS)
+                self.decorated.update([name] if it.decorator_list and not owner else [])
+            elif isinstance(it, ast.ClassDef):
+                self._names[it.name].update(*map(_names, it.bases))
+                self._add(it, it.name)
+            elif isinstance(it, ast.alias):
+                self._names[it.asname or it.name].add(it.name)
+            elif isinstance(it, ast.Assign | ast.AnnAssign) and it.value:
+                targets = it.targets if isinstance(it, ast.Assign) else [it.target]
+                bound = {name for target in targets for name in _names(target)}
+                for name in (*bound, owner):
+                    self._names[name] |= _names(it.value)
+                if _is_volatile(it.value, self.volatile):
+                    self.volatile.update(_last_name(target) for target in targets)
+            else:
+                self._add(it, owner)
+
+    def reach(self, names: set[str]) -> set[str]:
+        found, due = set(names), list(names)
+        while due:
+            due += (new := self._names[name] - found if (name := due.pop()) else set())
+            found |= new
+        return found
 
 
-def _only_reads(node: ast.AST) -> bool:
-    if isinstance(node, ast.Subscript):
-        return isinstance(node.ctx, ast.Load)
-    if isinstance(node, ast.Attribute):
-        return node.attr in _READING_METHODS
-    return isinstance(node, _READING_NODES)
+def _names(node: ast.AST) -> set[str]:
+    """A text counts too, since `getattr` may be given it."""
+    fields = {ast.Name: "id", ast.Attribute: "attr", ast.alias: "name", ast.Constant: "value"}
+    found = (getattr(it, fields[type(it)]) for it in ast.walk(node) if type(it) in fields)
+    return {it for it in found if type(it) is str}
 
 
-def _changed_constants(module: ModuleType, tree: ast.Module, uses: _Uses) -> Iterator[str]:
-    """Yield each name that only one literal of the file sets, and that now has another value."""
-    if not _SET_ANY_GLOBAL.isdisjoint(_loaded_names(tree)):
+def _is_volatile(value: ast.expr, volatile: set[str]) -> bool:
+    return any(
+        (isinstance(it, ast.Call) and _last_name(it.func) in _CLOCK | _HOST)
+        or (isinstance(it, ast.Name) and it.id in volatile)
+        for it in ast.walk(value)
+    )
+
+
+def _written(function: ast.AST, with_attributes: bool) -> set[str]:
+    """Return the globals, cells and attributes that a function assigns or mutates."""
+    found: set[str] = set()
+    for it in ast.walk(function):
+        match it:
+            case ast.Global(names=names) | ast.Nonlocal(names=names):
+                found.update(names)
+            case ast.Attribute(value=ast.Name(id="self")) if not with_attributes:
+                pass
+            case ast.Attribute(ctx=ast.Store()) | ast.Subscript(ctx=ast.Store() | ast.Del()):
+                found.add(_last_name(it))
+            case ast.Call(func=ast.Attribute(value=target, attr=method)) if method in _MUTATORS:
+                found.add(_last_name(target))
+    return found
+
+
+def _last_name(node: ast.expr) -> str:
+    while isinstance(node, ast.Subscript | ast.NamedExpr):
+        node = node.value
+    return str(getattr(node, "attr", None) or getattr(node, "id", ""))
+
+
+def _refuse_edits(module: ModuleType, tree: ast.Module, values: dict[str, Any]) -> None:
+    if type(module.__loader__) is not SourceFileLoader:  # such as pytest's, which rewrites code
         return
-    bindings = Counter(name for it in tree.body for name in _bound_names(it, uses))
-    stars = [it.lineno for it in ast.walk(tree) if isinstance(it, ast.alias) and it.name == "*"]
-    body = [it for it in tree.body if it.lineno > max(stars, default=0)]
-    scopes: list[tuple[str, Any, list[ast.stmt]]] = [("", module, body)]
-    for it in body:  # a base or a decorator may replace a class's attributes
-        match it:
-            case ast.ClassDef(bases=[], keywords=[], decorator_list=[]) if bindings[it.name] == 1:
-                scopes.append((f"{it.name}.", vars(module).get(it.name), it.body))
-    for prefix, holder, statements in scopes:
-        values = getattr(holder, "__dict__", {})
-        for name, literal in _literals(statements):
-            may_change = name in uses.assigned or (name in uses.mutated and _is_mutable(literal))
-            is_constant = bindings[name] == 1 and not may_change
-            if is_constant and not _equals(values.get(name, literal), literal):
-                yield prefix + name
+    file = str(module.__file__)
+    present = set(nested_code(compile(tree, file, "exec", dont_inherit=True)))
+    for name, value in values.items():
+        parts = vars(value).values() if issubclass(type(value), type) else [value]
+        if any(it and it.co_filename == file and it not in present for it in map(_code_of, parts)):
+            raise BadInput(
+                f"{file} was edited after its import, so a task would run other code than you have "
+                f"in {module.__name__}.{name}. Call importlib.reload({module.__name__})"
+            )
 
 
-def _loaded_names(tree: ast.AST) -> set[str]:
-    names = (it for it in ast.walk(tree) if isinstance(it, ast.Name))
-    return {it.id for it in names if isinstance(it.ctx, ast.Load)}
-
-
-def _bound_names(statement: ast.stmt, uses: _Uses) -> list[str]:
-    """Return the names that a statement binds, in any scope, but not those that a setter binds.
-
-    A setter is a function that no sent module names, and that does not read what it assigns.
-    """
-    bound: list[Any] = []
-    for it in ast.walk(statement):
-        if isinstance(it, ast.Name) and not isinstance(it.ctx, ast.Load):
-            bound.append(it.id)
-        else:
-            bound.append(getattr(it, "asname", None) or getattr(it, "name", None))
-    is_plain = isinstance(statement, ast.FunctionDef) and not statement.decorator_list
-    if is_plain and bound[0] not in uses.named:
-        kept = {bound[0], *_loaded_names(statement)}
-        return [it for it in bound if it in kept]
-    return bound
-
-
-def _literals(statements: list[ast.stmt]) -> Iterator[tuple[str, Any]]:
-    """Yield the name and value of each assignment of a literal that has no mutable part."""
-    for it in statements:
-        match it:
-            case (
-                ast.Assign(targets=[ast.Name(id=name)], value=node)
-                | ast.AnnAssign(target=ast.Name(id=name), value=ast.expr() as node)
-            ):
-                with contextlib.suppress(ValueError, TypeError):
-                    value = ast.literal_eval(node)
-                    if not any(map(_is_mutable, _members(value))):
-                        yield name, value
-
-
-def _is_mutable(literal: Any) -> bool:
-    return type(literal) in (dict, list, set) or any(map(_is_mutable, _members(literal)))
-
-
-def _members(value: Any) -> list[Any]:
-    if type(value) in (dict, MappingProxyType):
-        return [*value.keys(), *value.values()]
-    return [*value] if type(value) in (list, set, tuple) else []
-
-
-def _equals(value: Any, literal: Any) -> bool:
-    with contextlib.suppress(Exception):  # as when a list has been given an array
-        return type(value) is type(literal) and value == literal
-    return False
-
-
-def _holders_of_callers_code(module: ModuleType) -> Iterator[str]:
-    """Yield each global that is or directly holds a function or class of the script or notebook."""
-    for name, value in [*vars(module).items()]:
-        # `singledispatch` keeps its functions in `registry`.
-        held = vars(value).get("registry") if type(value) is FunctionType else value
-        if name != "__builtins__" and any(map(_is_callers_code, [value, *_members(held)])):
-            yield name
-
-
-def _is_callers_code(value: Any) -> bool:
-    if type(value) is FunctionType:
-        return value.__globals__.get("__name__") == "__main__"
-    if type(value) is not type or value.__module__ != "__main__":
-        return False
-    # The hook of an imported base runs again in a task, and may register the class there too.
-    bases = [it for it in value.__mro__[:-1] if it.__module__ != "__main__"]
-    return not any("__init_subclass__" in vars(it) for it in bases)
+def _code_of(value: Any) -> CodeType | None:
+    return value.__code__ if type(value) is FunctionType else None

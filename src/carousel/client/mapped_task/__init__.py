@@ -4,15 +4,18 @@ It runs under the task's own Python, and so imports nothing else of Tape Carouse
 be able to import it, to say that the versions differ.
 """
 
+import contextlib
 import io
 import pickle
 import sys
+from collections.abc import Callable
 from importlib.machinery import ModuleSpec
 from multiprocessing.reduction import ForkingPickler
 from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+from . import fingerprints, library_settings
 from .reader import KNOWN_CLASSES, Reader
 from .reducers import cannot_be_imported
 from .stand_ins import USES
@@ -23,11 +26,17 @@ __all__ = ["FUNCTION", "RESULT", "Reader", "pack", "run"]
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
 _PARTS: dict[int, Any] = {}  # the sent functions and classes, by their places in the pickle
+_CHECKED: set[Path] = set()  # the folders whose modules this process has compared
+_SETTINGS = contextlib.ExitStack()  # those of the caller's libraries, for one call
 
 
-def pack(function: Any) -> bytes:
-    write(function, packed := io.BytesIO(), is_result=False)
-    return pickle.dumps((PYTHON, packed.getvalue()), protocol=4)
+def pack(
+    function: Any, expect: Callable[[list[Any]], Any] = lambda _: ({}, [], [], False)
+) -> bytes:
+    """`expect` gets the pickle's functions and classes, and returns a `fingerprints.Expected`."""
+    code = write(function, packed := io.BytesIO(), is_result=False)
+    settings = library_settings.changed()
+    return pickle.dumps((PYTHON, packed.getvalue(), tuple(expect(code)), settings), protocol=4)
 
 
 def run(task: Any) -> None:
@@ -40,6 +49,7 @@ def run(task: Any) -> None:
         USES.raise_first()
     finally:
         sys.modules["__main__"], USES.path = host, None
+        _SETTINGS.close()
 
 
 def _load(sent: Path, uses: Path) -> Any:
@@ -47,18 +57,22 @@ def _load(sent: Path, uses: Path) -> Any:
 
     The caller's `__main__` becomes this process's, where `pickle` and `inspect` look for it.
     """
-    python, packed = pickle.loads((sent / FUNCTION).read_bytes())
+    python, packed, expected, settings = pickle.loads((sent / FUNCTION).read_bytes())
     if python != PYTHON:  # its byte code could crash this one, or mean something else
         sys.exit(
             f"the function comes from Python {python}, and {sys.executable} is {PYTHON}: "
             "give `map` a `container`, or an `env` whose PATH leads to the same version"
         )
+    if sent not in _CHECKED:  # only once, since a call may change the modules
+        fingerprints.check(fingerprints.Expected(*expected), str(sent))
+        _CHECKED.add(sent)
     USES.path = uses
     KNOWN_CLASSES.clear()  # or it would get the last task's classes again
     main = sys.modules["__main__"] = ModuleType("__main__")
     main.__spec__ = ModuleSpec("__main__", None)  # or a spawned child would run the caller's script
     function = (reader := Reader(io.BytesIO(packed))).load()
     _share_with_children(reader.memo.copy(), sent, uses)
+    library_settings.apply(settings, _SETTINGS)
     return function
 
 

@@ -24,7 +24,7 @@ from cloudpickle.cloudpickle import _make_function, _make_skeleton_class, _make_
 from .stand_ins import StandIn
 
 MOST_QUERIED_BYTES = 20_000_000  # all that a campaign may send
-_CACHED = type(functools.lru_cache(int))
+CACHED = type(functools.lru_cache(int))
 # Under its own name it would become an opcode, which the reader cannot replace.
 _NEW_OBJECT = functools.partial(vars(copyreg)["__newobj__"])
 
@@ -41,7 +41,7 @@ class Call:
 
 def cannot_be_imported(value: Any) -> bool:
     """Tell whether this is a function or class of a script, a notebook or another function."""
-    return issubclass(type(value), (type, FunctionType, _CACHED)) and (
+    return issubclass(type(value), (type, FunctionType, CACHED)) and (
         value.__module__ == "__main__" or "<" in getattr(value, "__qualname__", "<")
     )
 
@@ -68,7 +68,7 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         kind = type(value)
         if kind is FunctionType or issubclass(kind, type):
             return self._reduce_code(value)
-        if kind is _CACHED and cannot_be_imported(value):
+        if kind is CACHED and cannot_be_imported(value):
             cache = Call(functools.partial(functools.lru_cache, **value.cache_parameters()))
             own = {name: it for name, it in vars(value).items() if name != "cache_parameters"}
             return operator.call, (cache, value.__wrapped__), own

@@ -37,7 +37,7 @@ from cloudpickle.cloudpickle import (
     _make_skeleton_enum,
 )
 
-from .reducers import Call, Pickler, cannot_be_imported, nested_code, own_attributes
+from .reducers import CACHED, Call, Pickler, cannot_be_imported, nested_code, own_attributes
 from .stand_ins import StandIn, Subclasses, fill_namespace
 
 _NUMBERS = (int, float, complex, bool, type(None))
@@ -51,8 +51,10 @@ _CODE_TYPES = {getattr(types, f"{x}Type"): x for x in ("Module", "Function", "Bu
 _LOAD_HOOKS = ("__hash__", "__eq__", "__new__", "__setstate__", "__setattr__", "__reduce__")
 
 
-def write(value: Any, file: IO[bytes], is_result: bool) -> None:
-    """Pickle a value into an empty file. A result gets no stand-ins for what is left out."""
+def write(value: Any, file: IO[bytes], is_result: bool) -> list[Any]:
+    """Pickle a value into an empty file, and return the functions and classes that the pickle has.
+    A result gets no stand-ins for what is left out.
+    """
     survey = _Survey(file, is_result)
     survey.contents(value)
     if survey.code:  # otherwise the file is right as it is
@@ -62,6 +64,7 @@ def write(value: Any, file: IO[bytes], is_result: bool) -> None:
         plan = _Plan(survey)
         steps = plan.steps()
         _Writer(file, survey, plan.shells).dump(Call(operator.getitem, (steps, value), 1))
+    return [*survey.imported.values(), *(it for it, _ in survey.code.values())]
 
 
 @dataclass
@@ -80,6 +83,7 @@ class _Survey(Pickler):
         super().__init__(SimpleNamespace(write=lambda data: self.file and self.file.write(data)))
         self.is_result = is_result
         self.code: dict[int, tuple[Any, Any]] = {}  # by id: each, and how it is reduced
+        self.imported: dict[int, Any] = {}  # by id: those that go by their names
         self._seen: dict[int, tuple[Any, _Contents]] = {}
         self._contents = _Contents()
         if not is_result:  # the task has a new `__main__`, which is to hold these globals
@@ -101,6 +105,8 @@ class _Survey(Pickler):
             if maker not in (_make_function, _make_skeleton_class, _make_skeleton_enum):
                 if not issubclass(type(value), type):
                     self._contents.kinds[id(type(value))] = type(value)
+                if issubclass(type(value), (type, FunctionType, CACHED)):
+                    self.imported[id(value)] = value
                 return reduced
             self.code[id(value)] = value, reduced
         self._contents.code.add(id(value))
