@@ -29,8 +29,24 @@ Three rules join the servers' results:
 
 Servers that share a file system are each listed in full, one after another. The manager's answer does not say that they share one, so the user says it with `one_namespace = true`, as for a delivery's endpoint.
 
-A scan cannot know of a server that the manager has forgotten, which takes ten minutes by default. [`collect` has the same limit](collect-leaves-files-of-absent-data-server.md). With `cms.delay servers N`, the manager holds its clients instead.
-The manager also does not name a server that exports only a folder below the scanned one.
+## A server that the manager does not name
+
+A manager forgets a data server that has been down for ten minutes, and never names a server that exports only a deeper folder. A scan then listed too few files, and exited with 0.
+
+**No client can find such a server.** Take a site with the servers A and B, whose B is down and forgotten, and a site that has only A. The manager and A are in the same state at both, and B answers nobody. So every request gets the same answer, and the right listings differ.
+The knowledge has to come from outside the protocol.
+
+| source | verdict |
+| --- | --- |
+| Files that the inventory has, and the scan did not see | It knows nothing at a first scan, which is the one that matters most. It misses a new server too, and fails for ever for a file that the site has removed |
+| The servers of the last scan | The same gap at a first scan. Scans also run on several machines |
+| The site's `cms.delay servers N` | The manager then holds all its clients. But a client cannot set it, nor see that it is set |
+| A list of addresses in `[tape]` | A manager spells an address its own way, so the two lists cannot be matched |
+| **The number of servers, `data_servers`** | Chosen, and the only one built. Without it a scan at a manager never exits with 0 |
+
+A larger number of servers fails the scan too, since a number that is too low would hide the next absence. The scan still adds the files that it has found.
+At a real manager with `cms.delay drop 2`, a scan 8 s after one of two servers was killed listed half of the files. It failed with `data_servers = 2`, and passed with 1.
+So a scan is wrong only if its owner's number is. [`collect` has no such guard](collect-leaves-files-of-absent-data-server.md), and loses no data by that.
 
 **Tests.** tests/tape/test_xrootd_manager.py runs a real manager with two data servers.
 Through the command line, with TLS, a scan of the tester's 20 files found all 20 with a token and with a proxy, where 0.5.0 found 10. With one data server killed, it found 10, named that server, and exited with 1.

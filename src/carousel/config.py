@@ -159,6 +159,7 @@ class XrootdConfig(DoorConfig, frozen=True, kw_only=True, tag="xrootd"):
 
     server: str  # roots://host:port, on which files have the same paths as under `url`
     one_namespace: bool | None = None  # if `url` redirects, all its servers show the same files
+    data_servers: Annotated[int, Meta(ge=1)] | None = None  # or else: how many the site has
 
 
 class S3Config(GatewayConfig, frozen=True, kw_only=True, tag="s3"):

@@ -15,7 +15,6 @@ import pytest
 
 from carousel.client import mapped_task
 from carousel.client.mapped_task.reader import KNOWN_CLASSES
-from tests.support.expected_failures import known
 from tests.support.notebooks import forked, judge, made_up, run_cells
 
 CUT, lock, table = 100, threading.Lock(), bytes(30_000_000)
@@ -611,7 +610,6 @@ def test_what_cannot_be_copied_fails_the_task_and_is_named(cells, cause):
     assert verdict == "loud" and cause in details.splitlines()[-1], details
 
 
-@known("journal/bugs/map-ignores-changed-module.md")
 def test_a_setting_of_an_installed_library_is_sent_or_named():
     cells = "import decimal\ndecimal.getcontext().prec = 4\nf = lambda: decimal.Decimal(1) / 3"
     assert judge(cells)[0] != "wrong"

@@ -78,7 +78,8 @@ class Cluster:
     async def scanned(self, tmp_path: Path, folder: str, **keys):
         """Return the names found, the reasons for those skipped, and the folders in doubt."""
         url, server = (f"{scheme}://127.0.0.1:{self.port}" for scheme in ("http", "root"))
-        config = XrootdConfig(**{"url": url, "server": server, "staged_bytes": 1} | keys)
+        usual = {"url": url, "server": server, "staged_bytes": 1, "data_servers": 2}
+        config = XrootdConfig(**usual | keys)
         async with AsyncClient(make_site(tmp_path / "cluster", tape=config)) as client:
             done = await client.scan_inventory(f"{url}/raw/{folder}", to=tmp_path / "l.parquet")
         top = f"/raw/{folder}/"
@@ -166,8 +167,17 @@ async def test_a_data_server_that_is_down_fails_the_scan(cluster, tmp_path, monk
     monkeypatch.setattr(scan, "FIRST_TRIES", 1)
     monkeypatch.setattr(XrootdAdapter, "members", members)
     port = free_port()
-    found, skipped, doubts = await cluster.scanned(tmp_path, "down")
+    found, skipped, doubts = await cluster.scanned(tmp_path, "down", data_servers=3)
     assert (found, [*skipped], doubts) == (["f"], [f" at root://127.0.0.1:{port}"], 1)
+
+
+@pytest.mark.parametrize("data_servers", [None, 1, 3])
+async def test_a_scan_fails_unless_the_manager_names_as_many_servers_as_the_site_has(
+    cluster, tmp_path, data_servers
+):
+    cluster.write("a", "count/f")
+    found, skipped, doubts = await cluster.scanned(tmp_path, "count", data_servers=data_servers)
+    assert (found, doubts) == (["f"], 1) and "names 2 data servers" in "".join(skipped.values())
 
 
 async def test_a_scan_is_refused_if_only_the_url_is_the_managers(cluster, tmp_path):

@@ -145,8 +145,11 @@ class _Lister:
 
     async def _list_each(self) -> list[tuple[scan.Start, Haul, scan.Walk]]:
         """A data server that gives no listing fails the scan, but the others' files are kept."""
-        firsts = []
-        for at in await data_servers.starts(self._start, self._cluster):
+        firsts, named = [], await data_servers.starts(self._start, self._cluster)
+        if doubt := data_servers.doubt(self._start, named):
+            self._skip(f"{self._start.folder} at any other data server", doubt)
+            self._doubts += 1
+        for at in named:
             try:
                 firsts.append((at, *await self._list(at, again=False)))
             except CarouselError as error:

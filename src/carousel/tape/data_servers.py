@@ -8,6 +8,7 @@ from carousel.errors import BadInput, Unavailable
 from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
 from carousel.tape.scan import Start
 from carousel.tape.xrootd import XrootdAdapter
+from carousel.units import count
 
 ADVICE = (
     "A scan lists every data server behind `url`. Put this right and scan again, or list the files "
@@ -34,6 +35,26 @@ async def starts(start: Start, cluster: Path) -> list[Start]:
         if not await lacks_folder(at, cluster):
             return every
     raise BadInput(f"{what} no data server of {start.config.server} has {path}. {ADVICE}")
+
+
+def doubt(start: Start, named: list[Start]) -> str:
+    """Say why these may not be all the data servers. A manager forgets a server that is down, and
+    no answer shows that, so only the site's own number can vouch for the list.
+    """
+    if not isinstance(config := start.config, XrootdConfig) or named == [start]:
+        return ""
+    if len(named) == config.data_servers:
+        return ""
+    what = f"the manager names {count(len(named), 'data server')} for this folder"
+    if config.data_servers is None:
+        return (
+            f"{what}, and leaves out any that have been down for long. Ask the site how many hold "
+            "these files, and set `data_servers` to that number in [tape]"
+        )
+    return (
+        f"{what}, and `data_servers` is {config.data_servers}. One may be down, or export only a "
+        "deeper folder. Scan again when all are up, or correct the number"
+    )
 
 
 async def lacks_folder(at: Start, cluster: Path) -> bool:
