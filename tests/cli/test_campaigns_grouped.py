@@ -53,7 +53,7 @@ def test_a_task_table_must_name_all_its_inputs_too(carousel):
 @pytest.mark.parametrize("kind", ["function", "script"])
 @pytest.mark.parametrize(("files", "status"), [(3, 3), (1, 0)])
 def test_a_program_cannot_pass_by_reading_the_variable_of_the_first(carousel, kind, files, status):
-    code = "import os\ndef run(_): _ = open(os.environ['CAROUSEL_INPUT'])\n"
+    code = "import os, shutil\ndef run(t): shutil.copy(os.environ['CAROUSEL_INPUT'], t.output)"
     (carousel.folder / "first.py").write_text(code)
     (carousel.folder / "first.sh").write_text("cat $CAROUSEL_INPUT > $CAROUSEL_OUTPUT/x\n")
     command = ["{function}", "first:run"] if kind == "function" else ["sh", "{sent}/first.sh"]
