@@ -36,7 +36,10 @@ Retries = Annotated[int | None, _option("Further attempts after a failure.", "N"
 MaxRunning = Annotated[int | None, _option("Attempts at a time; 0 for no limit.", "N")]
 FilesPerTask = Annotated[int | None, _option("A step may cut its groups to this size.", "N")]
 BytesPerTask = Annotated[Text, _option("Likewise.", "SIZE")]
-OptionalFiles = Annotated[list[str] | None, _option("A step's, that need not match.", "PATTERN")]
+OptionalFiles = Annotated[
+    list[str] | None,
+    _option("A step's, that need not match.", "PATTERN", "--optional-files", "--drop-pattern"),
+]
 FinalCodes = Annotated[Text, _option("They hold a task at once; or `none`.", "N,N")]
 TemporaryCodes = Annotated[Text, _option("They use no retry; or `none`.", "N,N")]
 MemoryGrowth = Annotated[float | None, _option("For a task that ran out of memory.", "FACTOR")]
