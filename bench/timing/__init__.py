@@ -1,0 +1,1 @@
+"""Shows where the time of the main job goes, in the simulator and on separate machines."""

@@ -1,0 +1,83 @@
+# Where the time goes
+
+`bench/timing` prints these tables. Each row is one run, on a seed that nothing was tuned on.
+Helix in full takes ten weeks, so its schedule is measured in the simulator. Its data path is measured on separate machines, at the full rate and for minutes.
+
+## The first table, at `03aea364`
+
+| | Helix in full, simulated | bad week `trains`, simulated | bad week `weather`, simulated | Helix's rate, on 220 machines |
+| --- | --- | --- | --- | --- |
+| size | 40 PB, 20 million files, 29 million tasks | 1.6 PB, 600 requests | 2.0 PB, 700 requests | 24 drives, 1,052 GB, 6,082 tasks |
+| took | 67.51 days | 6.08 days | 5.84 days | 386 s |
+| the limit | 66.74 | 4.79 | 4.37 | 155 |
+| took / limit | **1.01** | **1.27** | **1.34** | **2.49** |
+| drives had finished: half, 90%, last | 67.01, 67.24, 67.24 | 5.85, 5.89, 5.89 | 5.65, 5.71, 5.74 | 361, 372, 379 |
+| storage nodes had received all | not modelled | | | 363, 375, 382 |
+| workers had finished | last 67.51 | last 6.08 | last 5.84 | 370, 380, 386 |
+| the long tail, from 90% of the drives to the end | 0.27 days | 0.19 days | 0.13 days | 14 s |
+| drives: reading a file for the first time | 98.4% | 66.8% | 65.8% | 40.3% |
+| reading it again | 0.5% | 6.1% | 0.8% | 0.2% |
+| mounting, rewinding, unmounting | 0.9% | 12.2% | 13.4% | at least 1.5% |
+| moving between files | 0.0% | 8.9% | 6.0% | with the next row |
+| waiting, or out of service | 0.2% | 6.1% | 14.0% | 58.0% |
+| slots: in attempts that won | 79.3% | 40.0% | 27.1% | 30.3%, of which 28.3 fetching and 1.4 storing |
+| in attempts that lost | 2.0% | 1.3% | 0.6% | 9.1% |
+| without a task | 18.8% | 58.7% | 72.3% | 60.5% |
+| the buffer: mean; time over 90% | 8%; never | 38%; never | 58%; 24% | 95% full for about 100 s |
+| a request: typical; slowest 1% | none | 25; 53 minutes | 26; **1,615** minutes | a task's fetch: 2.8; 21 s |
+| the urgent campaign; its least | none | **22**; 2.1 hours | **30**; 1.5 hours | none |
+
+**The limit.** For Helix it is the referee's bound: each file read once, and one mount for each cartridge. A bad week adds the drive time that its requests need on an empty site.
+On the machines it is 1,052 GB over 24 drives of 292 MB/s, and a mount of 5 s. The network there had room: bare TCP brought 13.4 GB/s to the storage nodes and 16.6 to the workers, at the same time. The job needs 7 and 10.2.
+Shares of time run up to the moment at which 90% of the drives had finished. The simulated seed is 7001.
+
+The median machine of each kind, in that time:
+
+| | our CPU | the network's tunnel and the meter | idle | disk busy | in, MB/s | out, MB/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3 coordinators, 2 cores | 17% | 11% | 69% | 4% | 0 | 0 |
+| 64 tape servers, 2 cores | 2% | 8% | 87% | 0% | 0 | 40 |
+| 80 storage nodes, 3 cores | 5% | 16% | 77% | 0% | 37 | 52 |
+| 72 workers, 3 cores and 3 slots | 6% | 15% | 76% | 0% | 60 | 1 |
+
+A storage node's link took 102 to 266 MB/s of bare TCP, and a worker's 128 to 327. The buffer and the scratch were in memory, since a machine's disk is slower than its link.
+Files had 250 MB in the mean, outputs were 1% of them, and each task also read three calibrations of 100 MB. Both copies of all 6,082 outputs were read back, and were right.
+
+### What it says
+
+**No run has a long tail, and no machine was busy. They waited for one another.** So the work is in coordination, and not in the cost of a byte.
+The last storage node and the last worker were ordinary ones: 3.0 and 4.7 s for an item, against medians of 3.0 and 4.1. They had got the last drive's last file.
+
+- **Helix in a calm week is at its limit.** Nothing there is worth speeding up.
+- **In a bad week a fifth of the drives' time goes to mounts and moves.** In `weather` the buffer also fills, the drives idle, and requests wait for a day.
+- **On the machines, 231 s were lost in four ways:**
+
+| from, s | GB/s staged | what the machines waited for |
+| --- | --- | --- |
+| 0 | 6.5 | The calibrations lay on a 25th cartridge, and got no drive. The buffer filled with files that no task could use |
+| 95 | 0 | The buffer was full. The calibrations were read at 131 s |
+| 133 | 0 | 72 workers fetched each calibration from its one node. The leader moved each calibration to other nodes, several times, and removed the source while attempts still named it. 1,817 attempts failed with `input not_found`. By 181 s, 56 tasks had committed |
+| 210 | 1.0 to 4.5 | The drives came back slowly, and in waves. The cause was not found, since the tape service's log was lost (below) |
+
+Even the first 95 s ran at 6.5 GB/s and not 7. The likely cause is that a drive waits when five of its files are on the way, and files are placed with no regard to a node's speed.
+
+### With files of 2 GB
+
+The first attempt had Helix's files of 2 GB, on shares of 9 GB. It made **2.7 GB/s**, with the buffer 8% full, and was stopped after 207 s.
+
+- Gaps on the nodes could waste over a 16th of that buffer, so the leader put each copy on the fullest node. The median node received 1 MB/s, and the busiest 120.
+- The leader keeps at most an eighth of the buffer on order. That was 2.5 files for each drive, and a file took 29 s to arrive.
+
+Helix's buffer holds 200,000 such files, and would meet neither rule. A site with a small buffer and large files meets both.
+
+## The questions that needed separate machines
+
+One machine cannot carry 7 GB/s through three hops, and has no slow node, slow link or long tail.
+
+1. What does a link carry for each core? On 14 machines a storage node took in 0.11 to 0.19 GB/s while it sent about 0.4, with 2 cores or with 4. So many small machines are the cheapest way to 7 GB/s.
+2. Does the whole job hold 7 GB/s, with three overlapping campaigns and shared calibrations? No: see above.
+
+## Mistakes
+
+The machines were released before we saw that the head's record had been too large to copy. That lost the tape service's log, and the samples of `status` but for one in 15.
+So the drives' rows come from the storage nodes' logs: a read is taken to end when its file begins to arrive, and the run to begin 5 s before the first read.
