@@ -234,3 +234,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [tasks-that-share-a-file](tasks-that-share-a-file.md) | Tasks that share a file go to one worker |
 | [serpentine-bound](serpentine-bound.md) | A bound on serpentine tape |
 | [one-pass-of-sha-256](one-pass-of-sha-256.md) | An output is hashed once |
+| [where-the-time-goes](where-the-time-goes.md) | Where the time goes |
