@@ -15,6 +15,7 @@ from carousel.config import S3Config
 from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
 from carousel.storage.client import SourceBroke
 from carousel.tape.gateway.adapter import NotDone, Refused
+from carousel.tape.gateway.check import check
 from carousel.tape.s3 import S3Adapter
 from tests.support import site_jobs
 from tests.support.s3_servers import BUCKET, KEY, SECRET, Server
@@ -95,6 +96,15 @@ async def test_only_an_archived_object_waits_for_a_restore(tmp_path):
             assert "Signature" not in str(failure.value)
             news = await site.poll(await site.stage(paths), paths)
             assert [it.state for it in news.values()] == ["on_disk", "on_disk", "failed"]
+
+
+async def test_an_object_is_read_at_a_store_that_has_no_restores(tmp_path):
+    server = Server("rclone", tmp_path)
+    with server.up():
+        server.client.put_object(Bucket=BUCKET, Key="helix/warm", Body=b"warm")
+        async with contextlib.aclosing(S3Adapter(config_for(server.port), tmp_path)) as site:
+            found = await check(site, "/warm", 0.01, 10, (said := []).append)
+    assert (found.bytes, found.error) == (4, None) and "RestoreObject" in said[-1]
 
 
 async def test_wrong_keys_are_waited_out_and_a_wrong_bucket_is_named(tmp_path, monkeypatch):
