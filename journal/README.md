@@ -235,3 +235,5 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [serpentine-bound](serpentine-bound.md) | A bound on serpentine tape |
 | [one-pass-of-sha-256](one-pass-of-sha-256.md) | An output is hashed once |
 | [where-the-time-goes](where-the-time-goes.md) | Where the time goes |
+| [etcd-releases](etcd-releases.md) | Which releases of etcd to run |
+| [what-real-services-do](what-real-services-do.md) | What real services do that our stand-ins did not |
