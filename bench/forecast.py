@@ -27,6 +27,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from carousel.core.blocks.look import Look
+from carousel.core.blocks.waits import Waits
 from carousel.core.forecast import proposal
 from carousel.core.scheduler import Scheduler
 from carousel.inputs import inventory
@@ -59,8 +61,10 @@ def generate(name: str, args: argparse.Namespace) -> Path:
 
 
 def from_status(args: argparse.Namespace, scheduler: Scheduler, campaigns: list) -> Forecasts:
-    rows = scheduler.status().campaigns
-    return [rows[campaign.id].forecast_at for campaign in campaigns]
+    scheduler.figures.forecaster.refresh()
+    look = Look(scheduler._context, scheduler)
+    queues = [look.queues[campaign.id] for campaign in campaigns]
+    return [scheduler.figures.forecast(look, it, Waits(look).of(it).why())[0] for it in queues]
 
 
 def watched(

@@ -25,6 +25,7 @@ from pathlib import Path
 from forecast import HARD, generate
 
 from carousel.core.scheduler import Scheduler
+from carousel.core.status import site_status
 from carousel.protocol.commands import Amend, ChangeCampaign
 from carousel.protocol.status import CampaignStatus
 from carousel.sim import scenario, world
@@ -57,7 +58,7 @@ class Trying(world._World):
         return super()._chores()
 
     def _look(self) -> None:
-        rows = self._engine.scheduler.status().campaigns
+        rows = site_status(self._engine).campaigns
         rows = [row for row in rows if row.state == "running" and row.open >= LEAST_TASKS]
         pools = sorted({POOL + pool for row in rows for pool in self._queue(row.name).pools})
         others = [c.name for c in self._catalog.campaigns if c.active and c.unfinished]

@@ -15,7 +15,7 @@ ORDER = [
     "interface", "timers", "peers/presence",
     "peers/node", "context", "plan", "peers", "buffer", "tasks", "recall", "outputs", "steps",
     "campaigns", "people", "parts", "forecast", "blocks", "views", "scheduler", "engine",
-    "outbox", "validate",
+    "status", "outbox", "validate",
 ]  # fmt: skip
 # Classes whose fields only one module of their folder writes, since a transition table guards them.
 PRIVATE = {"Copy": "buffer/copies", "Store": "buffer/copies", "Backlog": "tasks/backlog"}

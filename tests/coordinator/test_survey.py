@@ -7,9 +7,9 @@ import pytest
 
 from carousel.client import Client, calls, waiting
 from carousel.coordinator import notifier, survey, watch
+from carousel.core.catalog import account
 from carousel.core.outputs.keeper import OutputKeeper
 from carousel.core.people import notices
-from carousel.core.views.figures import Figures
 from carousel.errors import BadInput, NotFound
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
@@ -98,8 +98,8 @@ async def test_asking_about_one_campaign_works_out_one_row(crowd, monkeypatch):
     monkeypatch.setattr(watch, "POLL_S", 1_000)
     monkeypatch.setattr(survey, "MOST_TURN_PARTS", 1)
     await client.status()
-    sizes, rows = [], Figures.campaigns
-    monkeypatch.setattr(Figures, "campaigns", lambda it, ids: sizes.append([*ids]) or rows(it, ids))
+    sizes, kin = [], account.with_kin
+    monkeypatch.setattr(account, "with_kin", lambda *of: sizes.append([*kin(*of)]) or kin(*of))
     assert (await client.campaign("c04")).tasks == 10
     assert (await client.wait(["done"]))[0].ending == "complete"
     assert [ids for ids in sizes if len(ids) < 4] == [[6], [0]]  # the others are the survey's
@@ -151,7 +151,8 @@ async def test_other_alarms_of_its_kind_hide_none_that_a_hook_follows(crowd, mon
     monkeypatch.setattr(notices, "CLEAR_AFTER_S", 0)
     stalled = {"c10"}
     monkeypatch.setattr(
-        "carousel.core.blocks.stalls.Stalls.stalled", lambda _, it, why: it.campaign.name in stalled
+        "carousel.core.blocks.waits.Waits._is_stalled",
+        lambda _, it, block: it.campaign.name in stalled,
     )
     for name, about in (("all", None), ("one", "c11")):
         (rig.folder / name).touch()
@@ -169,7 +170,8 @@ async def test_the_alarm_of_a_campaign_that_is_on_no_page_comes_and_goes(crowd, 
     _, client = crowd
     stalled = {"c01"}
     monkeypatch.setattr(
-        "carousel.core.blocks.stalls.Stalls.stalled", lambda _, it, why: it.campaign.name in stalled
+        "carousel.core.blocks.waits.Waits._is_stalled",
+        lambda _, it, block: it.campaign.name in stalled,
     )
 
     async def until_alarms(subjects: list[str]) -> None:

@@ -6,7 +6,6 @@ import pytest
 
 from carousel.core.catalog.records import TaskState
 from carousel.core.tasks.attempts import StartLimit
-from carousel.core.views.room import _ways_to_more
 from carousel.errors import Conflict
 from carousel.protocol.commands import ChangeNode, HoldCartridge, Limit
 from carousel.protocol.worker import Cramped, Ended, Report
@@ -222,8 +221,14 @@ def test_a_file_that_is_too_large_keeps_no_other_campaign_out():
 
 def test_the_cure_for_a_drained_node_is_a_command():
     site = Site(tidy(50), shares=(20, 20, 20))
+    site.command(Limit(drives=0))
+    site.submit("large", [list(range(50))])
+    site.tell("large", "suspend")
     site.command(ChangeNode(node="s3", verb="drain"))
-    assert _ways_to_more(site.engine.context) == ["carousel node drain s3 --undo"]
+    site.command(Limit(lift=True))
+    site.tell("large", "resume")
+    site.wait(100)
+    assert site.status("large").why.commands[0] == "carousel node drain s3 --undo"
 
 
 def test_a_new_leader_that_misses_a_node_reads_for_campaigns_that_no_proof_counts():

@@ -8,7 +8,6 @@ import pyarrow as pa
 from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
-from carousel.core.catalog.account import fold
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.interface import Commit
@@ -131,13 +130,6 @@ class Works(Site):
     def amend(self, name, dry_run=False, **settings):
         change = c.SettingsChange(**settings)
         return self.command(c.Amend(campaign=name, settings=change, dry_run=dry_run))
-
-    def status(self, name=None):
-        status = super().status()
-        for row in status.campaigns:
-            self.engine.outputs.deliveries.describe(row)
-        fold(self.catalog, status)
-        return next(row for row in status.campaigns if row.name == name) if name else status
 
     def settle(self):
         """Run until all has ended, and whatever is to be removed has been."""

@@ -18,6 +18,7 @@ from carousel.core.engine import Engine
 from carousel.core.outbox import Outbox
 from carousel.core.portions import Portions
 from carousel.core.scheduler import Scheduler
+from carousel.core.status import site_status
 from carousel.core.validate import validate
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.commands import CampaignSpec, ChangeCampaign, ChangeTasks, IssueToken
@@ -214,7 +215,7 @@ class Site(Observer):
         return self.command(kind(campaign=name, verb=verb), tasks)
 
     def status(self, name=None):
-        status = self.engine.scheduler.status()
+        status = site_status(self.engine)
         return next(c for c in status.campaigns if c.name == name) if name else status
 
     def wait(self, seconds):

@@ -10,6 +10,7 @@ import pyarrow as pa
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.outbox import Answer
+from carousel.core.status import site_status
 from carousel.errors import CarouselError
 from carousel.protocol.commands import ChangeCampaign, ChangeTasks, Outcome
 from carousel.sim.storage import StorageNode
@@ -51,7 +52,7 @@ class ChangingTrial(Trial):
         if council.leader is None or self.owners.waiting:
             return
         engine = council.leader.engine
-        for alarm in engine.scheduler.figures.status().alarm_details:
+        for alarm in site_status(engine).alarm_details:
             if alarm.kind != "campaign_too_large" or len(alarm.commands) != 1:
                 continue
             name, (_, verb, *words) = alarm.subject, alarm.commands[0].split()

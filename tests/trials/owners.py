@@ -12,6 +12,7 @@ import pyarrow as pa
 
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.status import site_status
 from carousel.errors import CarouselError
 from carousel.protocol import commands as c
 from carousel.sim.nodes import Nodes
@@ -200,9 +201,7 @@ class Owners:
             if alarm.kind == "delivery_refused":
                 cure = c.DestinationChange(path=OWN)
                 order(c.Amend(campaign=alarm.subject, destination=cure))
-        states = {
-            view.name: view.state for view in term.engine.scheduler.figures.status().campaigns
-        }
+        states = {view.name: view.state for view in site_status(term.engine).campaigns}
         for campaign, account in zip(catalog.campaigns, self._checker.books.accounts, strict=False):
             if account.over and campaign.ended:
                 continue

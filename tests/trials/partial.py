@@ -7,6 +7,7 @@ from collections.abc import Callable
 from functools import partial
 from random import Random
 
+from carousel.core.status import site_status
 from carousel.protocol.base import Message
 from carousel.protocol.storage import OUTPUT_COPIES, Complaints
 from carousel.protocol.tape import MAIN, Read
@@ -142,7 +143,7 @@ class Obstructions:
     def _time_avoidance(self, key: object, term: Term) -> None:
         if self._is_plain(key, term):
             (node,) = self._cuts[key][1]
-            rows = term.engine.at(self._clock.now).scheduler.figures.status().storage
+            rows = site_status(term.engine.at(self._clock.now)).storage
             state = next(row.state for row in rows if row.name == node.name)
             gone = sum(row.state not in ("up", "draining") for row in rows)
             require(state != "up" or gone, "slow to avoid", f"{node.name} is {state}")
@@ -150,7 +151,7 @@ class Obstructions:
 
     def _time_alarm(self, key: object, term: Term, name: str) -> None:
         if self._is_plain(key, term):
-            alarms = term.engine.at(self._clock.now).scheduler.figures.status().alarm_details
+            alarms = site_status(term.engine.at(self._clock.now)).alarm_details
             named = name in [a.subject for a in alarms]
             if name not in self._nodes.storage:  # one alarm lists all such workers
                 lists = (a.message for a in alarms if a.kind == "node_out_of_reach")

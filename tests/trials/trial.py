@@ -9,12 +9,12 @@ from random import Random
 
 import msgspec
 
-from carousel.core.catalog.account import fold
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.interface import Settings
 from carousel.core.portions import Portions
 from carousel.core.seats import Seats
+from carousel.core.status import site_status
 from carousel.protocol.status import Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
@@ -234,8 +234,7 @@ class Trial:
     def _check_status(self, leader: Term) -> Status:
         """The views must work in any state, encode, and balance."""
         scheduler = leader.engine.scheduler
-        status: Status = scheduler.status()
-        fold(leader.engine.context.catalog, status)
+        status = site_status(leader.engine)
         msgspec.json.encode([status, scheduler.sample(), scheduler.cartridge_map()])
         for c in status.campaigns:
             parts = (c.committed, c.open, c.held, c.unreadable, c.deferred, c.abandoned)
@@ -262,7 +261,7 @@ class Trial:
         checker.check_catalog(log.rebuild(from_checkpoint=True), "the checkpoint")
 
     def _diagnosis(self) -> str:
-        status = self.council.terms[-1].engine.scheduler.status()
+        status = site_status(self.council.terms[-1].engine)
         stuck = [c for c in status.campaigns if c.state not in ("done", "cancelled")]
         disks = {n.name: (n.used_bytes, n.share_bytes) for n in self.nodes.storage.values()}
         return "; ".join(

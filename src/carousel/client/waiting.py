@@ -111,20 +111,8 @@ class Wait:
 
 def behind_held(rows: Collection[CampaignStatus], failing: Collection[str] = ()) -> set[str]:
     """Name the campaigns that are held or `failing`, or that stand still for nothing but such."""
-    if not (found := {*failing, *(row.name for row in rows if row.ending == "held")}):
-        return found
+    found = {*failing, *(row.name for row in rows if row.ending == "held")}
     redos = {redo for row in rows if row.name in found for redo in row.redos}
     causes = found | (redos - {row.name for row in rows})
-    blocked = {
-        row.name: set(row.why.blockers)
-        for row in rows
-        if row.stalled_s is not None and row.why.blocked and row.why.blockers
-        if row.why.limit in ("campaign", "buffer", "parent", "outputs") and row.name not in found
-    }
-    # A parent and its steps wait for each other. So drop those that also wait for anything else,
-    # and of the rest take those that lead to a cause.
-    while others := set().union(*blocked.values()) - causes - blocked.keys():
-        blocked = {name: by for name, by in blocked.items() if by.isdisjoint(others)}
-    while more := {name for name, by in blocked.items() if by & causes} - causes:
-        causes |= more
-    return found | (causes & blocked.keys())
+    stalled = (row for row in rows if row.stalled_s is not None and row.why.causes)
+    return found | {row.name for row in stalled if causes.issuperset(row.why.causes)}

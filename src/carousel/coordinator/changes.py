@@ -33,6 +33,7 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Declared
 from carousel.core.forecast import proposal, request_proposal, step_proposal
+from carousel.core.status import newcomers_obstacle
 from carousel.errors import BadInput, Conflict, NotFound, TooLarge
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol import arity, destination, template
@@ -302,7 +303,7 @@ async def plan(leading: LeaderContext, submission: Submission, owner: str | None
     """What `submit` would lead to."""
     answer, reading = await _play(leading, submission), submission.spec.outputs_of
     parent = leading.catalog.campaign(reading.campaign).root if reading else None
-    obstacle = leading.leader.engine_now().scheduler.figures.obstacle(parent, owner)
+    obstacle = newcomers_obstacle(leading.leader.engine_now(), parent, owner)
     answer.unknown = answer.unknown or obstacle
     return answer
 

@@ -11,15 +11,14 @@ from itertools import chain, islice
 
 from msgspec.structs import replace
 
-from carousel.core.campaigns import outdated
-from carousel.core.catalog import account
 from carousel.core.engine import Engine
 from carousel.core.scheduler import Scheduler
+from carousel.core.status import campaign_rows, site_status
 from carousel.core.views.alarms import unlisted_stalls
 from carousel.core.views.census import Census
 from carousel.errors import NotFound
 from carousel.protocol.alarms import Alarm, AlarmKey
-from carousel.protocol.status import CampaignQuery, CampaignStatus, GroupStatus, Status, Why
+from carousel.protocol.status import CampaignQuery, CampaignStatus, GroupStatus, Status
 from carousel.units import count
 
 TURN_CAMPAIGNS = 200
@@ -99,16 +98,11 @@ class Survey:
         # One that has ended keeps its alarms until it has been examined again.
         alarmed = chain(self._alarms, self.unlisted)
         ended = islice((n for n in alarmed if n not in self.census.unfinished), TURN_CAMPAIGNS)
-        ids = account.with_kin(self._catalog, [*wanted, *others, *ended])
-        status = engine.scheduler.figures.status(ids)
-        self._complete(status)
-        status.add_alarms(engine.outputs.deliveries.alarms(ids))
+        status = site_status(engine, [*wanted, *others, *ended])
+        ids = {self._catalog.campaign_ids[row.name] for row in status.campaigns}
         self._remember(status, ids)
         earlier = (its for number, its in self._alarms.items() if number not in ids)
-        alarms = [*status.alarm_details, *(a for its in earlier for a in its)]
-        status.alarms, status.alarm_details = [], []
-        status.add_alarms([*alarms, *engine.outputs.alarms(deliveries=False)])
-        status.add_alarms(engine.outdated.alarms())
+        status.add_alarms(chain.from_iterable(earlier))
         status.campaign_counts = {state: n for state, n in self.census.counts.items() if n}
         status.groups = self._with_lingering(status.groups)
         self._latest = replace(status, alarm_details=status.alarm_details.copy())
@@ -131,14 +125,12 @@ class Survey:
 
     def rows(self, wanted: Collection[int]) -> list[CampaignStatus]:
         """Return these campaigns' rows alone. Their `attention` goes by the latest `status`."""
-        engine, ids = self._engine, account.with_kin(self._catalog, wanted)
-        latest = self._latest or self.status(())
-        rows = engine.scheduler.figures.campaigns(ids)
+        engine, latest = self._engine, self._latest or self.status(())
+        rows = campaign_rows(engine, wanted)
         names = {row.name for row in rows}
         alarms = [alarm for alarm in latest.alarm_details if alarm.subject in names]
         status = replace(latest, at=engine.context.now, campaigns=rows)
         status.alarms, status.alarm_details = [], alarms
-        self._complete(status)
         return self.page(status, wanted).campaigns
 
     def page(
@@ -157,28 +149,6 @@ class Survey:
             alarm_details=alarms,
         )
 
-    def _complete(self, status: Status) -> None:
-        """Add what the scheduler does not know to its rows, and turn them into accounts."""
-        outputs, catalog = self._engine.outputs, self._catalog
-        doubted = outputs.doubted()
-        for row in status.campaigns:
-            campaign = catalog.campaign(row.name)
-            outputs.deliveries.describe(row)
-            row.owner, row.group = catalog.owner_of(campaign), catalog.group_of(campaign) or None
-            row.outputs_lost = outputs.lost(campaign.id)
-            row.outputs_out_of_reach = outputs.out_of_reach(campaign.id)
-            row.outputs_degraded = outputs.degraded(campaign.id, doubted)
-            row.outputs_unspread = outputs.unspread(campaign.id)
-            row.outdated = self._engine.outdated.count(campaign)
-        account.fold(catalog, status)
-        for row in status.campaigns:  # a lost output is degraded while its holder is asked again
-            row.seeking = outputs.seeking() and row.outputs_degraded > 0
-            if row.outputs_out_of_reach:
-                _await_outputs(row, outputs.awaited())
-            elif row.outdated and row.ended:
-                alarm = outdated.alarm(row.name, row.outdated)
-                row.why = Why(limit="owner", message=alarm.message, commands=[*alarm.commands])
-
     def _remember(self, status: Status, ids: Collection[int]) -> None:
         self.census.examined(status.campaigns)
         for number in ids:
@@ -196,14 +166,6 @@ class Survey:
                 self._troubled[known[row.name]] = row.urgency(status.at)
             if row.why.limit == "campaign" and row.stalled_s is not None:
                 self._blockers[known[row.name]] = row.why.blockers
-
-
-def _await_outputs(row: CampaignStatus, awaited: str) -> None:
-    """Nobody is told how the campaign has ended until its outputs are found, or are lost."""
-    row.seeking = True
-    if row.ended:
-        message = f"{count(row.outputs_out_of_reach, 'output')} cannot be read now. {awaited}"
-        row.why = Why(limit="outputs", message=message)
 
 
 def _bounded(alarms: list[Alarm], followed: Collection[AlarmKey] = ()) -> list[Alarm]:

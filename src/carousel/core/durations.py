@@ -62,6 +62,7 @@ class Durations:
     # Campaigns.
     start_wait_s: float = 60  # `submit` and `resume` wait so long for room, and then say "queued"
     holdup_note_s: float = 1  # at least, between the log's records of how long others are held up
+    hold_look_s: float = 1  # at least, between two looks at the campaigns that held tasks stop
     flood_s: float = 0.5  # after a step with a flood of arrivals, the next ones wait for a step
     between_turns_s: float = 0.005  # of a command whose work is too much for one step
 

@@ -8,6 +8,9 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.core.blocks.attempts import gets_more_files
+from carousel.core.blocks.holds import Holds
+from carousel.core.blocks.look import Observed
 from carousel.core.blocks.sweep_report import SweepReport
 from carousel.core.buffer.store import Copy, Store
 from carousel.core.catalog import records as r
@@ -25,15 +28,13 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.usual_failures import UsualFailures
 from carousel.core.tasks.voiding import void_forerunners
 from carousel.core.views.figures import Figures
-from carousel.core.views.observed import Observed
 from carousel.core.views.usage import usage
-from carousel.core.views.why import gets_more_files
 from carousel.errors import CarouselError
 from carousel.protocol import relay, room, storage, tape, worker
 from carousel.protocol.base import Message
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.people import Usage
-from carousel.protocol.status import CartridgeMap, Sample, Status
+from carousel.protocol.status import CartridgeMap, Sample
 
 ROUNDS_PER_RUN = 4  # looks for stragglers, probes and the like, in the shortest typical run time
 # A round looks at every running campaign. Past so many, rounds take a few percent of the time.
@@ -49,6 +50,7 @@ class Scheduler(Observed):
         self._context = context
         self.figures = Figures(context, self)
         self.recall = SweepReport(context, self, self.figures.stalls)
+        self.holds = Holds(context, self)
         self._usual_failures = UsualFailures(
             context,
             (self.queues, self.workforce, self.dispatcher),
@@ -213,10 +215,6 @@ class Scheduler(Observed):
                 nodes.add(node)
         return nodes
 
-    def status(self) -> Status:
-        self.figures.forecaster.refresh()
-        return self.figures.status()
-
     def usage(self) -> Usage:
         return usage(self._context.catalog, self)
 
@@ -298,6 +296,7 @@ class Scheduler(Observed):
             self._preemption_due = False
             self.yielding.review()  # after admission, which finds who keeps the drives idle
             self.preemption.review()
+            self.holds.review()
         if self.errands.are_stuck() or self.entrance.is_stuck():
             served = {errand.line.lane[:2] for errand in self.errands.by_visit.values()}
             self.entrance.seat_the_stuck(self.errands.stuck(), served)
@@ -403,6 +402,9 @@ class Scheduler(Observed):
                 self._tasks_changed(record)
             case r.Paused() | r.Amended():
                 self._amended(record)
+            case r.CampaignHeld() | r.CampaignReleased():
+                self.queues.upset(queue := self.queues.all[record.campaign])
+                self.admission.requests.relist([queue])
             case r.TasksFormed() | r.TasksRepeated() | r.Growing():
                 self._step_grew(record)
             case r.Reconfigured():

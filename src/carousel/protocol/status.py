@@ -54,6 +54,9 @@ class Why(View, kw_only=True):
     blockers: list[str] = []  # campaigns, cartridges or pools
     commands: list[str] = []
     blocked: bool = False  # waiting will not end it: somebody has to act
+    causes: list[
+        str
+    ] = []  # if it is blocked behind other campaigns: those that somebody must see to
     # For `breaker`: the first probes go on, or a task that has yet to fail runs or is being read.
     # It also holds, as does `promising`, while a probe waits for a busy host that does well.
     probing: bool = False
@@ -67,7 +70,7 @@ class CampaignStatus(View, kw_only=True):
     A task that was redone counts as it stands in its latest redo, and as `superseded` if that was
     cancelled first. In a redo's own figures, `superseded` are those that a later one took over.
 
-    The state `held` says that only tasks or deliveries which wait for their owner are left.
+    The state `held` says that nothing more of it runs or is delivered until somebody acts.
     `delivering` says that every task has ended, and that the destination lacks some outputs.
     `idle` says that an open campaign has run all that it has, and waits for new files.
     """
@@ -165,15 +168,6 @@ class CampaignStatus(View, kw_only=True):
         whole &= not (self.outputs_lost or self.undelivered or self.outdated)
         whole &= not self.unmatched_routes
         return "complete" if whole else "incomplete"
-
-    def keep_open(self, state: CampaignState, why: Why) -> None:
-        """Its tasks have ended, and something else remains."""
-        self.delivers &= state != "held"  # such a hold may stop its deliveries too
-        if self.state == "cancelled":
-            self.pending = state
-        else:
-            self.state, self.finished_at = state, None
-        self.why = why
 
 
 class BufferStatus(View, kw_only=True):

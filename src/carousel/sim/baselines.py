@@ -185,9 +185,6 @@ class Baseline:
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
         return files[np.isin(files, list(self._copies))]
 
-    def status(self) -> None:
-        """Only the real scheduler explains itself."""
-
     def sample(self) -> Sample:
         return Sample(
             at=self._context.now,

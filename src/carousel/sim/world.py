@@ -13,7 +13,7 @@ from contextlib import contextmanager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Literal, Protocol
+from typing import Literal, Protocol, cast
 
 import msgspec
 import numpy as np
@@ -25,6 +25,8 @@ from carousel.core.context import Context, Scheduling
 from carousel.core.engine import Engine
 from carousel.core.interface import Job, Peer
 from carousel.core.outbox import Answer, Outbox
+from carousel.core.scheduler import Scheduler
+from carousel.core.status import site_status
 from carousel.errors import CarouselError
 from carousel.inputs import inventory
 from carousel.protocol.base import Message
@@ -55,8 +57,6 @@ CHORES_EVERY = 16  # steps
 
 class Policy(Scheduling, Protocol):
     """The real scheduler, or a baseline, which has no status."""
-
-    def status(self) -> Status | None: ...
 
     def sample(self) -> Sample: ...
 
@@ -321,7 +321,11 @@ class _World:
     def _conclude(self) -> Simulation:
         scheduler, recorder = self._engine.scheduler, self._recorder
         recorder.close()
-        status = scheduler.status()
+        status = (
+            site_status(cast(Engine[Scheduler], self._engine))
+            if isinstance(scheduler, Scheduler)
+            else None
+        )
         endings = [self._ending(script, status) for script, _ in self._plays]
         stuck = any(campaign.unfinished for campaign in self._catalog.campaigns)
         last = self._observe(self._last_commit_s)

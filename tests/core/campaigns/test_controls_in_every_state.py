@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from carousel.core.catalog.account import fold
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.errors import CarouselError
@@ -179,9 +178,6 @@ STATES = {
 
 def look(site):
     status = site.status()
-    for row in status.campaigns:
-        site.engine.outputs.deliveries.describe(row)
-    fold(site.catalog, status)
     msgspec.json.encode([status, site.engine.outputs.alarms()])
     assert (site.catalog.files.claims == site.catalog.derive_claims()).all()
     for row in status.campaigns:

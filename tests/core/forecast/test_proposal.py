@@ -3,6 +3,7 @@
 import pytest
 
 from carousel.core.forecast import proposal, request_proposal
+from carousel.core.status import newcomers_obstacle
 from carousel.protocol.commands import DrainWorker, HoldCartridge, SetGroup
 from carousel.protocol.worker import Resources, WorkerHello
 from tests.support.productions import Works
@@ -94,19 +95,19 @@ def test_a_new_step_would_wait_for_whatever_stops_its_parent():
     site = Works(100)
     site.head("reco")
     site.step("skim", "reco")
-    figures, parent = site.engine.scheduler.figures, site.catalog.campaign("skim")
-    assert not figures.obstacle(parent, None)
+    parent = site.catalog.campaign("skim")
+    assert not newcomers_obstacle(site.engine, parent, None)
     site.tell("reco", "pause")
-    assert "reco, where it is paused" in figures.obstacle(parent, None)
+    assert "reco, where it is paused" in newcomers_obstacle(site.engine, parent, None)
 
 
 def test_a_new_campaign_would_wait_for_its_groups_turn():
     site = Site(tidy(100))
     site.command(SetGroup(name="students", campaigns=1))
     site.join("ann", "students")
-    assert not site.engine.scheduler.figures.obstacle(None, "ann")
+    assert not newcomers_obstacle(site.engine, None, "ann")
     site.submit_as("ann", "first", each(range(100)))
-    assert "queued" in site.engine.scheduler.figures.obstacle(None, "ann")
+    assert "queued" in newcomers_obstacle(site.engine, None, "ann")
 
 
 def test_no_end_is_promised_to_a_campaign_that_would_be_queued_for_room():

@@ -23,7 +23,7 @@ def test_a_campaign_whose_destination_takes_nothing_keeps_to_its_part_of_the_are
         site.step("step", "sick")
     site.wait(5_000)
     assert 80 <= site.status("sick").committed < 150
-    assert "its destination" in site.status("sick").why.message
+    assert "until /nowhere has them" in site.status("sick").why.message
     site.submit("well", each(range(380, 400)))
     site.until(lambda: site.status("well").committed == 20, within_s=5_000)
     site.command(c.Amend(campaign="sick", destination=c.DestinationChange(remove=True)))

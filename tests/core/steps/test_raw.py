@@ -254,7 +254,7 @@ def test_a_redo_that_does_not_fit_beside_the_step_s_claims_withdraws_none(slow):
 def test_a_paused_step_that_keeps_a_redo_out_is_named_and_may_yield():
     site, tasks = redo_that_does_not_fit()
     site.wait(2_000)
-    assert site.engine.scheduler.status().campaigns[2].why.blockers == ["reco"]
+    assert site.status().campaigns[2].why.blockers == ["reco"]
     site.command(Limit(yield_after_s=60))
     site.finish("fix")
     site.tell("reco", "resume")

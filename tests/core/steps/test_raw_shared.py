@@ -33,7 +33,7 @@ def test_a_shared_file_that_comes_late_gets_room(tasks):
     site.wait(300)
     site.restart()
     site.wait(20)
-    assert site.engine.scheduler.status().campaigns[1].why.blockers == ["reco.shared"]
+    assert site.status().campaigns[1].why.blockers == ["reco.shared"]
     site.command(HoldCartridge(cartridge="T2", held=False))
     ends(site)
 

@@ -11,11 +11,10 @@ from carousel.coordinator.survey import Survey
 from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Patterns
-from carousel.core.views.awaited import Awaited
-from carousel.protocol.commands import ChangeCampaign, HoldCartridge, SetGroup, SetHook
+from carousel.core.status import campaign_rows
+from carousel.protocol.commands import HoldCartridge, SetGroup, SetHook
 from carousel.protocol.worker import Ended, Report
 from tests.support.deliveries import Delivering
-from tests.support.expected_failures import known
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, task_table, tidy
 
@@ -279,18 +278,6 @@ def test_a_wait_behind_held_tasks_ends_beside_a_barred_sharer_on_a_busy_site():
     assert site.status("reco").committed == row.committed
 
 
-def test_files_that_are_being_deleted_do_not_count_as_kept_by_held_tasks():
-    site = Works(400)
-    site.head("stranger", each(range(200, 400)), seconds=10**5, max_running=1)
-    site.head("reco", each(range(12)), fails=dict.fromkeys((2, 5, 8), FOR_GOOD), retries=0)
-    site.step("skim", "reco", {"with_raw": True})
-    site.wait(3_000)
-    site.engine.command(site.now, 0, ChangeCampaign(campaign="stranger", verb="cancel"), None)
-    site.engine.step(site.now)
-    assert site.engine.scheduler.buffer.deleting
-    assert Awaited(site.engine.context, site.engine.scheduler)._kept_bytes == 3_000
-
-
 def test_a_step_is_not_held_while_its_parent_has_a_later_sweep_to_come():
     site = Works(700)
     site.head("production", each(range(100, 700)), priority=-1)
@@ -360,7 +347,6 @@ def test_nor_are_those_that_may_wait_only_for_the_chains_room():
         assert advised or why.blockers == ["chain"]
 
 
-@known("journal/bugs/wait-hangs-on-a-busy-site.md")
 def test_a_wait_behind_held_pairs_ends_beside_a_barred_sharer_on_a_busy_site():
     site, bad = Works(700), dict.fromkeys(range(2, 200, 3), FOR_GOOD)
     site.head("production", each(range(400, 700)), seconds=100, max_running=1)
@@ -377,7 +363,7 @@ def test_status_answers_between_a_new_plan_and_its_first_budgets(monkeypatch):
     def then_ask(*given):
         job_done(*given)
         if not site.engine.scheduler.admission.course:
-            seen.extend(site.engine.scheduler.figures.status().campaigns)
+            seen.extend(campaign_rows(site.engine, [0, 1]))
 
     site.head("request", [[0]], seconds=5_000)
     site.head("production", each(range(300, 700)))

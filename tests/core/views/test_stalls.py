@@ -4,6 +4,7 @@ import pytest
 
 from carousel.core.blocks import stalls
 from carousel.core.catalog.records import TaskState
+from carousel.core.status import campaign_rows
 from carousel.protocol.commands import HoldCartridge, Limit
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, inventory, tidy
@@ -159,5 +160,5 @@ def test_a_question_about_one_campaign_of_a_crowd_does_not_look_at_the_others(mo
     site.wait(300)
     site.status()
     monkeypatch.setattr(stalls, "committed", lambda it: looked_at.add(it.id) or committed(it))
-    site.engine.scheduler.figures.campaigns([1])
+    campaign_rows(site.engine, [1])
     assert looked_at == {1}

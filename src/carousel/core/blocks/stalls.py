@@ -2,7 +2,6 @@
 
 A campaign advances if it has lately committed, or has an attempt that is not overdue, or waits its
 turn at something that itself moves. Otherwise it has stalled, whether or not `why` knows the cause.
-Nothing here affects a decision.
 """
 
 import math
@@ -16,9 +15,7 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.parts import Parts
 from carousel.core.recall.libraries import Library
-from carousel.core.recall.orders import Lack
 from carousel.core.tasks.attempts import NOT_STARTED, PATIENCE, Run, TaskQueue
-from carousel.protocol.status import Why
 
 MAX_RUNS_EXAMINED = 256  # of a campaign, the oldest first
 CAMPAIGNS_PER_LOOK_S = 1_000  # a look at those with something staged stands a second for so many
@@ -63,10 +60,10 @@ class Stalls:
         self._listed = {  # by open campaign: how many tasks it has, and with those that wait
             n: (c.tasks.count, c.listed) for n, c in unfinished.items() if c.facts.declared.patterns
         }
-        # By campaign: since when it has had nothing under way, after a drive was left idle.
-        self._passed_over: dict[int, float] = {}
-        self._cramped_at = -math.inf  # when a drive was last left idle for lack of room
-        self._pools_at_work: set[str] | None = None  # since `observe`
+        # These three are worked out once after each look.
+        self._pools_at_work: set[str] | None = None
+        self._longest_run_s: float | None = None
+        self._tape_patience_s: float | None = None
         self.on_look: Callable[[], None] = lambda: None
 
     def note(self, record: r.Record) -> None:
@@ -105,46 +102,28 @@ class Stalls:
         if now < self._observed_until:
             return
         self._observed_until = now + len(of.queues.running) // CAMPAIGNS_PER_LOOK_S
-        self._pools_at_work = None
+        self._pools_at_work = self._longest_run_s = self._tape_patience_s = None
         for queue in of.queues.running.values():
             self._pulse(queue)
         if len(self._commits) > 2 * len(of.queues.all) + CAMPAIGNS_PER_LOOK_S:
             self._commits = {n: it for n, it in self._commits.items() if n in of.queues.all}
-        self._note_idle_drives()
         self.on_look()
         if not of.visits.reading and any(
             q.runs and q.campaign.reads_tape and self.working(q) for q in of.queues.running.values()
         ):
             self._reads.at = now  # the drives wait for tasks, so their silence means nothing
 
-    def _note_idle_drives(self) -> None:
-        now, admission, before = self._context.now, self._of.admission, self._passed_over
-        self._passed_over = {
-            number: before.get(number, now)
-            for number, account in admission.budgets.accounts.items()
-            if account.unread
-            and not (account.fed or account.queue.at_work or account.queue.stalled)
-            if number in before or admission.lack is not Lack.NOTHING
-        }
-        if admission.lack is Lack.ROOM:
-            self._cramped_at = now
-
-    def is_passed_over(self, queue: TaskQueue) -> bool:
-        """Whether nothing has been read for it for long, though a drive had the time."""
-        now = self._context.now
-        is_long = now - self._passed_over.get(queue.id, now) > self.tape_patience_s()
-        return is_long and not queue.at_work and self.has_waited_long(queue)
-
     def is_crowded_out(self, queue: TaskQueue) -> bool:
-        """Whether it is still passed over after the others' tasks have freed room many times."""
-        if not self.is_passed_over(queue):
+        """Whether it still stands after the others' tasks have freed room many times."""
+        if not self.has_waited_long(queue):
             return False
-        runs_s = (self.run_patience_s(it) for it in self._of.queues.swept.values() if it.at_work)
-        return self.still_s(queue) > PATIENCE * (self.tape_patience_s() + max(runs_s, default=0))
-
-    def lacked_room_for(self, queue: TaskQueue) -> bool:
-        """Whether a drive has been idle for lack of room since it was first passed over."""
-        return self._cramped_at >= self._passed_over.get(queue.id, math.inf)
+        if self._longest_run_s is None:
+            at_work = (
+                it for it in self._of.queues.running.values() if it.runs and self.working(it)
+            )
+            self._longest_run_s = max(map(self.run_patience_s, at_work), default=0)
+        patience_s = PATIENCE * (self.tape_patience_s() + self._longest_run_s)
+        return not self._longest_run_s or self.still_s(queue) > patience_s
 
     def _pulse(self, queue: TaskQueue) -> Pulse:
         done, now = committed(queue), self._context.now
@@ -161,21 +140,7 @@ class Stalls:
         """Whether it has stood still for longer than mounts and reads explain."""
         return self.still_s(queue) > self.tape_patience_s()
 
-    def stalled(self, queue: TaskQueue, why: Why) -> bool:
-        """For one that waits for no other campaign. An owner's pause or suspension is no stall."""
-        if not (has_work(queue) or (queue.forming and why.blocked)) or self.working(queue):
-            return False
-        if why.blocked or why.limit in ("owner", "parent"):
-            return why.blocked
-        if queue.runs or not self.has_waited_long(queue):
-            return bool(queue.runs)
-        if why.limit == "slots":
-            return self._at_work().isdisjoint(queue.pools.union(why.blockers))
-        if why.limit in ("none", "cartridge") and self.is_passed_over(queue):
-            return True
-        return self.tape_silent_s() is not None and (self._of.visits.reading or not self._at_work())
-
-    def _at_work(self) -> set[str]:
+    def pools_at_work(self) -> set[str]:
         """Return the pools of the campaigns that are working."""
         if self._pools_at_work is None:
             working = filter(self.working, self._of.queues.running.values())
@@ -229,7 +194,10 @@ class Stalls:
         )
 
     def tape_patience_s(self) -> float:
-        return max(map(self._patience_with_s, self._of.libraries))
+        """Return how long mounts and reads may take to bring a file."""
+        if self._tape_patience_s is None:
+            self._tape_patience_s = max(map(self._patience_with_s, self._of.libraries))
+        return self._tape_patience_s
 
     def _patience_with_s(self, library: Library) -> float:
         least_s, visits = self._context.durations.stall_s, self._of.visits.open_in[library]

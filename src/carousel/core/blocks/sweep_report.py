@@ -78,7 +78,8 @@ class SweepReport:
 
     def misfits(self) -> list[Obstacle]:
         context, choice, queues = self._context, self._of.replanner.choice, self._of.queues.all
-        is_out = shares.outage(context.settings, context.catalog, context.nodes)
+        out = shares.outage(context.settings, context.catalog, context.nodes)
+        is_out = out and out.room_bytes < context.settings.cap_bytes
         waiting = (choice.stranded if is_out else {}) | choice.too_large_now
         found = [
             Obstacle(cause, [queues[number]], task=misfit.task, detail=misfit.reason)
@@ -100,7 +101,8 @@ class SweepReport:
         if progress is None or (cartridges := admission.cartridges_left(queue)) is None:
             return [Obstacle(Cause.UNDECIDED)]
         if culprits := self._barring(queue, cartridges):
-            return [Obstacle(Cause.SHARER, culprits)]
+            is_linked = not any(it.single for it in culprits)
+            return [Obstacle(Cause.PINS if is_linked else Cause.SHARER, culprits)]
         if queue.id in of.queues.requests:
             return [self._of_request(queue, cartridges)]
         is_idle = admission.lack is not Lack.NOTHING or not (cartridges or of.visits.reading)
@@ -163,7 +165,7 @@ class SweepReport:
             return Obstacle(Cause.TURN, others, total=True, detail=detail)
         if entrance.lacks_room(queue):
             need_bytes = queue.task_bytes * queue.open_tasks
-            return self._for_room(queue, need_bytes, "all its files need room at once")
+            return self._for_room(queue, need_bytes, "it needs room for all its files at once")
         self._rank()
         idle = [it for it in self._idle_bytes if it is not queue and self.is_backed_up(it)]
         need_bytes = of.replanner.crowded_out.get(queue.id, 0)

@@ -195,6 +195,7 @@ class Controls:
             if pause:
                 return _Change(f"{name} is paused, and keeps its claims", records)
             records += move(Phase.QUEUED, facts.phase == Phase.SUSPENDED)
+            records += [r.CampaignReleased(now, campaign.id)] if facts.on_hold else []
             return _Change(f"{name} may run" + f"; {stand}" * bool(accepted), records + accepted)
         phase = Phase.SUSPENDED if verb == "suspend" else Phase.CANCELLED
         claims_outputs = verb == "cancel" and campaign.step and campaign.follows().any()

@@ -11,6 +11,7 @@ from carousel.core.catalog import columns
 from carousel.core.catalog.bulk import TaskBatch, extended
 from carousel.core.catalog.files import PART_ROWS
 from carousel.core.catalog.records import (
+    CampaignHeld,
     Declared,
     Failure,
     InputsResized,
@@ -134,6 +135,7 @@ class Facts(msgspec.Struct, weakref=True):
     # Of an open campaign: each first task that was listed under a later `Datasets.edition`.
     dataset_editions: list[tuple[int, int]] = []
     matched_routes: list[str] = []  # of a root: the patterns of all its RoutesMatched
+    on_hold: CampaignHeld | None = None
 
 
 class Campaign:
@@ -304,7 +306,8 @@ class Campaign:
 
     @property
     def may_run(self) -> bool:
-        return self.active and self.facts.settled and not self.facts.paused
+        facts = self.facts
+        return self.active and facts.settled and not (facts.paused or facts.on_hold)
 
     @property
     def unfinished(self) -> int:

@@ -55,6 +55,8 @@ def decided(campaign: Campaign, record: r.Record, what: str) -> None:
     facts = campaign.facts
     facts.decisions.append(Decision(record.at, what, not mentions.tasks_of(record)))
     del facts.decisions[1:-MAX_DECISIONS]
+    if isinstance(record, r.TasksChanged | r.PhaseChanged | r.Paused):
+        facts.on_hold = None
     if campaign.ended or not (facts.phase == r.Phase.ASIDE or facts.counts[TaskState.DEFERRED]):
         facts.yielded = None
     elif facts.yielded:
@@ -67,6 +69,12 @@ def note_claims(campaign: Campaign, record: r.LaterSweep | r.Yielded) -> None:
         campaign.facts.yielded = record
     else:
         campaign.facts.swept = record.spent
+
+
+def note_hold(campaign: Campaign, record: r.CampaignHeld | r.CampaignReleased) -> None:
+    is_held = isinstance(record, r.CampaignHeld)
+    decided(campaign, record, "held, since held tasks keep all its room" if is_held else "released")
+    campaign.facts.on_hold = record if isinstance(record, r.CampaignHeld) else None
 
 
 def note_usual(campaign: Campaign, record: r.UsualChanged) -> None:

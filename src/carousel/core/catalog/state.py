@@ -117,6 +117,7 @@ class Catalog:
             r.OrdersProven: self._orders_proven,
             r.SplitChosen: self._split_chosen,
             **dict.fromkeys((r.LaterSweep, r.Yielded), self._claims_noted),
+            **dict.fromkeys((r.CampaignHeld, r.CampaignReleased), self._hold_noted),
             **dict.fromkeys(get_args(GroupRecord), lambda record: self.site.groups.apply(record)),
             r.Noted: lambda note: self.apply(notes.typed(note)),
             r.RestoredFromBackup: self._restored,
@@ -676,6 +677,9 @@ class Catalog:
 
     def _claims_noted(self, record: r.LaterSweep | r.Yielded) -> None:
         history.note_claims(self.campaigns[record.campaign], record)
+
+    def _hold_noted(self, record: r.CampaignHeld | r.CampaignReleased) -> None:
+        history.note_hold(self.campaigns[record.campaign], record)
 
     def _restored(self, record: r.RestoredFromBackup) -> None:
         self.site.end_edition()

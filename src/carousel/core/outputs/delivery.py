@@ -11,8 +11,9 @@ A `ReadBack` fetches dropped outputs for the `Holds` of a `collect`.
 """
 
 import shlex
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -42,14 +43,28 @@ from carousel.errors import BadInput
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.delivery import ManifestPage, OrderDone, OutputsDelivered
 from carousel.protocol.location import place_of
-from carousel.protocol.status import CampaignStatus, Why
 from carousel.units import count, duration
 
-_MILD = ("none", "drives", "slots", "buffer")  # limits that trouble with a destination goes before
 OWN_PATHS = "{campaign}/{task}/{output_id}/{file}"
 REVIEW_EVERY_S = 1.0  # all backlogs are weighed so often, since other outputs come and go
 
 _Part = Courier | Clerk | Lookout | Outlet | Reading
+
+
+class DeliveryReport(NamedTuple):
+    owed: int = 0  # outputs
+    uncollected: int = 0
+    left: str = ""  # what has yet to happen at the destination
+    is_refused: bool = False  # all of that is up to the owner
+    alarms: Sequence[Alarm] = ()
+
+    @property
+    def trouble(self) -> str:
+        return "; ".join(alarm.message for alarm in self.alarms)
+
+    @property
+    def cures(self) -> list[str]:
+        return list(dict.fromkeys(command for alarm in self.alarms for command in alarm.commands))
 
 
 class Deliveries:
@@ -286,50 +301,17 @@ class Deliveries:
             if all(it.kind != alarm.kind for it in own):
                 yield alarm
 
-    def describe(self, status: CampaignStatus) -> None:
-        """A campaign has not ended while its destination lacks an output that is not lost, or
-        while its manifests are behind.
-        """
-        campaign = self._context.catalog.campaign(status.name)
-        status.collects_stopped = campaign.facts.collects_stopped
+    def report(self, campaign: Campaign) -> DeliveryReport:
+        uncollected = 0
         if decided := campaign.being_removed():  # its clerk counts those that are still doomed
-            status.uncollected = int(
-                (~flagged(campaign, np.unique(decided), TaskFlag.DOOMED)).sum()
-            )
+            uncollected = int((~flagged(campaign, np.unique(decided), TaskFlag.DOOMED)).sum())
         if (courier := self._couriers.get(campaign.id)) is None:
-            return
-        status.undelivered, alarms = courier.owed, self._alarms(courier)
-        if courier.campaign.facts.collects:
-            status.uncollected += self._clerks[courier.campaign.id].left(TaskFlag.DOOMED)
-        left, held = self._left(courier) if status.ended else ("", False)
-        may_be_held = status.state == "held" or status.why.limit == "parent"
-        status.delivers = may_be_held and self._is_delivering(campaign)
-        trouble = "; ".join(alarm.message for alarm in alarms)
-        cures = list(dict.fromkeys(command for alarm in alarms for command in alarm.commands))
-        url = " and ".join(courier.destination.urls)
-        if left:
-            why = Why(
-                limit="delivery" if alarms else "none",
-                message=trouble or left,
-                commands=cures,
-                blocked=held,
-            )
-            status.keep_open("held" if held else "delivering", why)
-        elif status.state == "held" and status.delivers:
-            status.why.message += f"; {trouble or self._left(courier)[0]}"
-            status.why.commands = status.why.commands + cures
-        elif courier.campaign.root in self._context.backed_up and status.why.limit in _MILD:
-            message = f"its outputs fill their part of the output area until {url} has them"
-            message += " on tape" * bool(courier.destination.tape_urls)
-            message += f"; {trouble}" * bool(alarms)
-            status.why = Why(limit="outputs", message=message, commands=cures)
-        elif alarms and status.why.limit == "outputs" and courier.destination.drop:
-            status.why.message += f"; {trouble}"
-            status.why.commands = cures + status.why.commands
-        elif alarms and status.why.limit in _MILD:
-            status.why = Why(limit="delivery", message=trouble, commands=cures)
-        if alarms and not status.ended:
-            status.forecast_at, status.no_forecast = None, "its destination does not take outputs"
+            return DeliveryReport(uncollected=uncollected)
+        if campaign.facts.collects:
+            uncollected += self._clerks[campaign.id].left(TaskFlag.DOOMED)
+        return DeliveryReport(
+            courier.owed, uncollected, *self._left(courier), self._alarms(courier)
+        )
 
     def _left(self, courier: Courier) -> tuple[str, bool]:
         """Say what has yet to happen at the destination, and whether that is up to the owner."""

@@ -1,7 +1,7 @@
 """Forms a step's tasks from its parent's outputs, in the order in which those commit.
 
 A group of `group_by` gets one task, unless its owner has set a limit. If one task cannot take it,
-the group gets none, and `views/step_holds.py` tells the owner.
+the group gets none, and `blocks/steps.py` tells the owner.
 
 Only tasks are durable. Each leader finds again the outputs that wait for others of their group.
 

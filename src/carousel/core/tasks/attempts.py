@@ -41,7 +41,7 @@ Parties = tuple[Party, Party]  # a group, and an owner in it
 class StartLimit(IntEnum):
     """What may keep a campaign from starting attempts. `gate.py` takes the least of them."""
 
-    PHASE = auto()  # it has no claims, is paused, or waits for earlier deletes
+    PHASE = auto()  # it has no claims, is paused or held, or waits for earlier deletes
     BREAKER = auto()
     # Their owners write these four into `TaskQueue.limits`.
     SUPPLIER = auto()  # a new step of it waits for shared files, and is to share its pass over tape
@@ -186,7 +186,13 @@ class TaskQueue(Backlog):
     @property
     def stalled(self) -> bool:
         """One whose breaker has tripped must go on reading until it has a task to probe with."""
-        if not self.slots or self.campaign.facts.paused or (self.parent_is_sick and not self.runs):
+        facts = self.campaign.facts
+        if (
+            not self.slots
+            or facts.paused
+            or facts.on_hold
+            or (self.parent_is_sick and not self.runs)
+        ):
             return True
         return self.only_probed and (not self.live or self.at_work or self.breaker.seeks_tasks)
 

@@ -13,13 +13,33 @@ from typing import Any
 
 from carousel.core.catalog import account, doubts
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.succession import forgotten_redo
 from carousel.core.outputs.deletion import scope
-from carousel.core.views.figures import PHASES
 from carousel.protocol import patterns
 from carousel.protocol.status import ENDED, CampaignQuery, CampaignState, CampaignStatus
+
+PHASES: dict[Phase, CampaignState] = {
+    Phase.QUEUED: "queued",
+    Phase.ASIDE: "aside",
+    Phase.SUSPENDED: "suspended",
+}
+
+
+def state_by_phase(campaign: Campaign) -> CampaignState:
+    """Return the state of an unfinished campaign whose block gives none."""
+    facts = campaign.facts
+    if campaign.ended:
+        return "running"  # a step whose parent may yet make further outputs
+    if facts.paused and (
+        campaign.active or (facts.phase == Phase.QUEUED and unfinished_supplier(campaign))
+    ):
+        return "paused"
+    if campaign.active and campaign.waiting_tasks and not campaign.unfinished:
+        return "queued"
+    return PHASES.get(facts.phase, "running")
 
 
 class Census:
@@ -123,12 +143,11 @@ class Census:
             if self._is_delivering(campaign):
                 return "delivering"
             return "running" if campaign.step and not account.is_final(campaign) else None
-        if facts.phase in PHASES:
-            return PHASES[facts.phase]
-        if facts.paused:
-            return "paused"
-        if facts.counts[TaskState.OPEN] or campaign.step:
-            return "running"
+        state = state_by_phase(campaign)
+        if state != "running" or (
+            (facts.counts[TaskState.OPEN] or campaign.step) and not facts.on_hold
+        ):
+            return state
         return "held" if campaign.unfinished else "idle"
 
 

@@ -2,7 +2,6 @@
 
 import heapq
 from collections import Counter, deque
-from collections.abc import Iterable
 from copy import copy as shallow
 from dataclasses import dataclass, replace
 from functools import partial
@@ -11,11 +10,12 @@ from typing import Literal
 
 import numpy as np
 
+from carousel.core.blocks.libraries import outage
+from carousel.core.blocks.look import Look, Observed
 from carousel.core.blocks.stalls import Stalls, committed
 from carousel.core.buffer.store import ORDERED
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
-from carousel.core.catalog.claims import unfinished_supplier
-from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.interface import Job
@@ -23,17 +23,11 @@ from carousel.core.outputs.deletion import scope
 from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Flags, Ints, sums
 from carousel.core.plan.lots import parts
-from carousel.core.plan.progress import Progress
 from carousel.core.recall.libraries import Library
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
-from carousel.core.views.alarms import alarms
-from carousel.core.views.awaited import Awaited, Wait
 from carousel.core.views.groups import GroupFigures
-from carousel.core.views.libraries import outage
-from carousel.core.views.observed import Observed, Ranking
 from carousel.core.views.peers import tape_services
-from carousel.core.views.steps import makers, stopped_by_parent
-from carousel.core.views.unknowns import out_of_reach, why_unknown
+from carousel.core.views.unknowns import why_unknown
 from carousel.core.views.wanted import WantedSlots
 from carousel.protocol import status as s
 from carousel.protocol.base import first_id
@@ -49,12 +43,6 @@ MAX_READERS_SAMPLED = 256  # of one file, to see which campaigns claim it
 FILES_PER_COUNT_S = 20_000
 FILES_PER_CAMPAIGN = 40  # take as long to count as one more campaign that has any
 RECOUNT_FRACTION = 1 / 16  # of the files: so large a change does not wait for that time
-PHASES: dict[Phase, s.CampaignState] = {
-    Phase.QUEUED: "queued",
-    Phase.ASIDE: "aside",
-    Phase.SUSPENDED: "suspended",
-    Phase.CANCELLED: "cancelled",
-}
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,12 +70,10 @@ class Figures:
         self._count = _Count(-np.inf, {}, {}, 0)
         self._counted_beside = False  # somebody calls `slow_count`
         self._order: Ints = np.zeros(0, np.int64)  # of the cartridges on the map
-        self._ordered_for: Ints | None = None
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
         self._groups = GroupFigures(context, scheduler)
         self._wanted = WantedSlots(context, scheduler)
         self.stalls = Stalls(context, scheduler)
-        self.ranking = Ranking(scheduler, self.stalls)
         self.forecaster = Forecaster(context, scheduler)
         self.mark()
 
@@ -118,23 +104,12 @@ class Figures:
         read_s = (marks[-1].read_bytes - marks[0].read_bytes) / timing.drive_bytes_per_s
         return (read_s + mounts * (timing.mount_s + timing.unmount_s)) / held_s
 
-    def staged_by_campaign(self) -> dict[int, int]:
-        return self._counted().staged_by_campaign
-
-    def campaigns(self, ids: Iterable[int]) -> list[s.CampaignStatus]:
-        self.stalls.observe()
-        self.ranking = Ranking(self._of, self.stalls)
-        count, queues = self._counted(), [self._of.queues.all[number] for number in ids]
-        unstarted, awaited = self._unstarted(queues), Awaited(self._context, self._of)
-        return [self._campaign(it, awaited.by(it), count, unstarted[it.id]) for it in queues]
-
-    def status(self, ids: Iterable[int] | None = None) -> s.Status:
-        """Return the site's figures, with the rows of these campaigns or of all."""
+    def site(self, look: Look, campaigns: list[s.CampaignStatus]) -> s.Status:
+        """Return the site's figures, with these rows and no alarms."""
         context, files = self._context, self._catalog.files
-        campaigns = self.campaigns(range(self._of.queues.known) if ids is None else ids)
-        count, left = self._count, self._left_by_cartridge()
+        count, left = self._count, self._of.recall.bytes_left()
         wanted = self._wanted.by_pool(count.by_campaign, count.staged_by_campaign)
-        status = s.Status(
+        return s.Status(
             at=context.now,
             epoch=context.epoch,
             files=len(files),
@@ -143,31 +118,15 @@ class Figures:
             tranches=files.tranches,
             campaigns=campaigns,
             buffer=self._buffer(count),
-            tape=self._tape(int(left.sum())),
+            tape=self._tape(look, left),
             pools=[self._pool(pool, wanted) for pool in self._of.workforce.pools.values()],
             storage=[self._node(node) for node in context.nodes],
             groups=self._groups.rows(count.by_campaign),
             settling=self._settling(),
         )
-        status.add_alarms(alarms(context, self._of, status))
-        return status
-
-    def obstacle(self, parent: Campaign | None, owner: str | None) -> str:
-        """Say what a new campaign would wait for, if that is its parent or its owner's group."""
-        if not parent:
-            group = self._catalog.site.people.groups.get(owner or "", "")
-            is_full = self._of.entrance.turnstile.is_full(group)
-            return f"it would be queued behind the other campaigns of {group}" * is_full
-        for row in self.campaigns(it.id for it in makers(self._of, parent)):
-            queue = self._of.queues.all[self._catalog.campaign_ids[row.name]]
-            if row.why.blocked or row.stalled_s is not None or row.state != "running":
-                return f"it would wait for {row.name}, where {row.why.message}"
-            if reason := out_of_reach(self._context, self._of, queue):
-                return f"it would wait for {row.name}, where {reason}"
-        return ""
 
     def sample(self) -> s.Sample:
-        of, count = self._of, self._counted()
+        of, count = self._of, self.count_buffer()
         drives = [drive.state for _, drive in self._drives()]
         pools, charted = of.workforce.pools.values(), self._charted()
         staged_bytes = of.buffer.used_bytes - of.visits.pending_bytes  # the count may be older
@@ -204,7 +163,7 @@ class Figures:
         return {number: catalog.campaigns[number] for number in sorted(islice(chosen, MAX_CHARTED))}
 
     def cartridge_map(self) -> s.CartridgeMap:
-        files, progress = self._catalog.files, self._of.admission.progress
+        files, left = self._catalog.files, self._of.recall.bytes_left()
         count, version = len(files.cartridge_names), len(self._catalog.site.inventory)
         if self._totals[0] != version:
             self._totals = (version, sums(files.cartridge, files.size, count))
@@ -213,11 +172,10 @@ class Figures:
         staged = self._of.buffer.servable[on_disk]
         where, sizes = files.cartridge[on_disk], files.size[on_disk]
         to_read = sums(where[~staged], sizes[~staged], count)
-        if progress:
-            left = self._left_by_cartridge()
-            to_read[: len(left)] += left
-            self._follow_plan(progress)
-        order = self._order
+        to_read[: len(left)] += left
+        ranks, planned = np.full(count, -1), self._of.recall.cartridge_ranks()
+        ranks[: len(planned)] = planned  # the cartridges that have no rank keep their places
+        order = self._order = self._order[np.argsort(ranks[self._order], kind="stable")]
         return s.CartridgeMap(
             names=[files.cartridge_names[cartridge] for cartridge in order.tolist()],
             total_bytes=self._totals[1][order].tolist(),
@@ -227,11 +185,9 @@ class Figures:
 
     def file_story(self, file: int) -> str:
         of, now = self._of, self._context.now
-        cartridge, progress = of.media.cartridge(file), of.admission.progress
+        cartridge = of.media.cartridge(file)
         if (ordered := of.buffer.ordered.get(file)) in of.visits.visit_of:
             cartridge = of.visits.visit_of[ordered].cartridge
-        elif progress and progress.has(file) and progress.plan.demand.has_choice:
-            cartridge = progress.plan.demand.cartridge.item(file)
         name = self._catalog.files.cartridge_names[cartridge]
         name = f"an unknown cartridge (tranche {name})" if is_tranche(name) else name
         if copy := of.buffer.by_file.get(file):
@@ -253,15 +209,14 @@ class Figures:
             return f"on {name}, where it keeps failing; the next try is in {pause}: {entry.why}"
         if cartridge in of.libraries.out:
             return f"on {name}, and waits for library {of.libraries.of(cartridge).name}"
-        if cartridge in of.admission.barred:
-            held = cartridge in self._catalog.site.held_cartridges
+        held = cartridge in self._catalog.site.held_cartridges
+        if held or cartridge in of.media.unreadable:
             return f"on {name}, which is {'held' if held else 'unreadable'}"
         if of.queues.readers and not of.queues.wanted(file):
             return f"on {name}, and read only by held tasks, so it waits for a retry"
-        if progress and progress.has(file) and progress.state_at[file]:
-            rank = progress.plan.rank
-            before = rank < rank[progress.plan.demand.cartridge[file]]
-            ahead_bytes = int(self._left_by_cartridge()[before].sum())
+        ranks, left = of.recall.cartridge_ranks(), of.recall.bytes_left()
+        if cartridge < min(len(ranks), len(left)) and left[cartridge] and ranks[cartridge] >= 0:
+            ahead_bytes = int(left[: len(ranks)][ranks[: len(left)] < ranks[cartridge]].sum())
             return f"on {name}, with {size(ahead_bytes)} of other cartridges planned before it"
         return f"on {name}, waiting to be read"
 
@@ -289,19 +244,6 @@ class Figures:
             f"{staged} of its {count(len(inputs), 'input')} {'is' if staged == 1 else 'are'} staged"
         )
 
-    def _follow_plan(self, progress: Progress) -> None:
-        """Put the plan's cartridges in its order. Those that it lacks keep their places."""
-        plan = progress.plan
-        if self._ordered_for is not plan.rank:
-            self._ordered_for = plan.rank
-            rank = np.full(len(self._order), -1)
-            rank[: len(plan.rank)] = np.where(np.diff(plan.first_file), plan.rank, -1)
-            self._order = self._order[np.argsort(rank[self._order], kind="stable")]
-
-    def _left_by_cartridge(self) -> Ints:
-        progress = self._of.admission.progress
-        return progress.left_bytes().astype(np.int64) if progress else np.zeros(0, np.int64)
-
     def slow_count(self) -> Job | None:
         """Return the work of counting a large buffer, if that is due. It would stall a busy leader,
         so `status` goes by the last count until it is done.
@@ -321,7 +263,8 @@ class Figures:
         """Say how long a count takes, as a number of files."""
         return len(self._of.buffer.by_file) + FILES_PER_CAMPAIGN * len(self._count.by_campaign)
 
-    def _counted(self) -> _Count:
+    def count_buffer(self) -> _Count:
+        """Bring the count up to date, if that is quick. Call this once before each answer."""
         slow = self._counted_beside and self._effort() > FILES_PER_COUNT_S
         if self._context.now >= self._count.until and not slow:
             job = self._recount()
@@ -362,7 +305,7 @@ class Figures:
         )
         return unheard or self._of.awaits_workers
 
-    def _unstarted(self, queues: list[TaskQueue]) -> Counter[int]:
+    def unstarted(self, queues: list[TaskQueue]) -> Counter[int]:
         """Count by campaign the tasks that a worker holds until one of its slots is free."""
         pools = self._of.workforce.pools.values()
         if sum(len(queue.runs) for queue in queues) < sum(len(pool.workers) for pool in pools):
@@ -384,94 +327,33 @@ class Figures:
         elapsed_s = self._context.now - self._marks[0].at
         return (now_count - then_count) / elapsed_s if elapsed_s > 0 else 0.0
 
-    def _campaign(
-        self, queue: TaskQueue, wait: Wait, count: _Count, unstarted: int
-    ) -> s.CampaignStatus:
-        campaign, facts = queue.campaign, queue.campaign.facts
-        counts, done, (reason, stalled, is_held) = facts.counts, committed(queue), wait
+    def buffer_bytes(self, queue: TaskQueue) -> int:
+        return self._count.by_campaign.get(queue.id, 0) if queue.live else 0
+
+    def tasks_per_s(self, queue: TaskQueue) -> float:
+        if not (queue.live and queue.open_tasks) or (queue.stalled and not queue.runs):
+            return 0.0
         seen = (mark.committed[queue.id] for mark in self._marks if queue.id in mark.committed)
-        is_new = facts.declared.at >= self._marks[0].at
-        rate = self._rate(done, 0 if is_new else next(seen, done))
-        ended = not (campaign.unfinished or queue.forming)
-        resting = stalled or (queue.stalled and not queue.runs)
-        unknown = "" if ended else self._no_forecast(queue, reason, stalled)
-        return s.CampaignStatus(
-            name=campaign.name,
-            state="held" if is_held else self._state(queue),
-            priority=facts.priority,
-            revision=campaign.revision,
-            tasks=campaign.tasks.count,
-            committed=counts[TaskState.COMMITTED],
-            open=counts[TaskState.OPEN],
-            held=counts[TaskState.HELD],
-            unreadable=counts[TaskState.UNREADABLE],
-            deferred=counts[TaskState.DEFERRED],
-            abandoned=counts[TaskState.ABANDONED],
-            superseded=counts[TaskState.SUPERSEDED],
-            skipped=facts.declared.skipped,
-            ready=queue.ready_tasks() + unstarted,
-            running=len(queue.runs) - unstarted,
-            failures=facts.failures,
-            delivered=facts.delivered,
-            outputs_lost=0,
-            outputs_degraded=0,
-            input_bytes=facts.input_bytes,
-            committed_input_bytes=facts.committed_input_bytes,
-            output_bytes=facts.output_bytes,
-            buffer_bytes=count.by_campaign.get(queue.id, 0) if queue.live else 0,
-            tasks_per_s=rate if queue.live and queue.open_tasks and not resting else 0.0,
-            mean_task_s=facts.committed_seconds / done if done else None,
-            submitted_at=facts.declared.at,
-            finished_at=facts.finished_at,
-            forecast_at=None if unknown or ended else self._end_at(queue),
-            no_forecast=unknown,
-            stalled_s=self.stalls.still_s(queue) if stalled else None,
-            deadline=campaign.spec.deadline,
-            why=reason,
-        )
+        done, is_new = committed(queue), queue.campaign.facts.declared.at >= self._marks[0].at
+        return self._rate(done, 0 if is_new else next(seen, done))
 
-    def _end_at(self, queue: TaskQueue) -> float | None:
-        """Return the forecast, which cannot come before a task has had the retry it waits for."""
-        end_at, run_s = self.forecaster.end_at(queue.id), queue.mean_run_s() or 0
-        retries = [rest.until + run_s for rest in queue.resting.values() if rest.until < np.inf]
-        return None if end_at is None else max([end_at, *retries])
-
-    def _state(self, queue: TaskQueue) -> s.CampaignState:
-        facts, forming = queue.campaign.facts, queue.forming
-        if facts.phase != Phase.CANCELLED and not (queue.campaign.unfinished or forming):
-            return "done"
-        awaits_supplier = facts.phase == Phase.QUEUED and unfinished_supplier(queue.campaign)
-        if facts.phase in PHASES and not awaits_supplier:
-            return PHASES[facts.phase]
-        if facts.paused:
-            return "paused"
-        if queue.campaign.step:
-            feeder = self._of.production.readers[queue.id].feeder
-            unsupplied = feeder.lacks_shared and not queue.campaign.step.supplier
-            stuck = unsupplied or (feeder.shared and feeder.shared.needs_owner)
-            if stuck and feeder.shared and feeder.shared.held:
-                stuck = not self._of.media.may_clear_soon(
-                    self._of.queues.all[feeder.shared.supplier.id]
-                )
-            if stuck and queue.open_tasks and not queue.runs:
-                return "held"
-            if awaits_supplier:
-                return "queued"
-            if not queue.campaign.reads_tape:  # it has no later sweep
-                return "running" if queue.open_tasks or forming else "held"
-            if not queue.open_tasks and (reason := stopped_by_parent(self._of, queue)):
-                return "held" if isinstance(reason, s.Why) and reason.blocked else "running"
-        sweep_due = self._of.preemption.owes_a_sweep(queue)
-        goes_on = queue.open_tasks or sweep_due or self._of.media.may_clear_soon(queue)
-        return "running" if goes_on else "held"
-
-    def _no_forecast(self, queue: TaskQueue, reason: s.Why, stalled: bool) -> str:
-        usual = reason.limit in s.ORDINARY_LIMITS and queue.live
-        if stalled or reason.blocked or not (usual and (queue.open_tasks or queue.forming)):
-            return reason.message
+    def forecast(self, look: Look, queue: TaskQueue, why: s.Why) -> tuple[float | None, str]:
+        """Return when a campaign that advances will end, or else why that is not known."""
+        if not (
+            why.limit in s.ORDINARY_LIMITS and queue.live and (queue.open_tasks or queue.forming)
+        ):
+            return None, why.message
         if self._settling():
-            return "the leader is new, and has yet to hear from every node"
-        return why_unknown(self._context, self._of, self.forecaster, queue)
+            return None, "the leader is new, and has yet to hear from every node"
+        unknown, end_at = (
+            why_unknown(look, self.forecaster, queue),
+            self.forecaster.end_at(queue.id),
+        )
+        if unknown or end_at is None:
+            return None, unknown or why.message
+        run_s = queue.mean_run_s() or 0
+        retries = [rest.until + run_s for rest in queue.resting.values() if rest.until < np.inf]
+        return max([end_at, *retries]), ""
 
     def _buffer(self, count: _Count) -> s.BufferStatus:
         buffer, now = self._of.buffer, self._context.now
@@ -495,16 +377,16 @@ class Figures:
     def _drives(self) -> list[tuple[float, Drive]]:
         return [pair for library in self._of.libraries for pair in _drives_of(library)]
 
-    def _libraries(self) -> list[s.LibraryStatus]:
-        of, left, rows = self._of, self._left_by_cartridge(), []
+    def _libraries(self, look: Look, left: Ints) -> list[s.LibraryStatus]:
+        of, rows = self._of, []
         left = np.bincount(of.libraries.numbers[: len(left)], left, len(of.libraries))
         for visit in of.visits.unsettled():
             left[visit.library.number] += visit.pending_bytes
         for library in of.libraries:
-            problem = outage(self._context, of, library)
+            problem = outage(look, library)
             row = s.LibraryStatus(
                 name=library.name,
-                problem=problem.message.removeprefix(f"in library {library.name}, ")
+                problem=problem.figures["problem"].removeprefix(f"in library {library.name}, ")
                 if problem
                 else "",
                 drives=len(library.drives),
@@ -518,7 +400,7 @@ class Figures:
             rows.append(row)
         return rows
 
-    def _tape(self, left_bytes: int) -> s.TapeStatus:
+    def _tape(self, look: Look, left: Ints) -> s.TapeStatus:
         visits, names, site = (
             self._of.visits,
             self._catalog.files.cartridge_names,
@@ -545,7 +427,7 @@ class Figures:
         closed = self._of.media.unreadable | site.held_cartridges
         return s.TapeStatus(
             connected=any(library.peer is not None for library in visits.libraries),
-            libraries=self._libraries(),
+            libraries=self._libraries(look, left),
             services=tape_services(self._context),
             drives=drives,
             drive_limit=site.drive_limit,
@@ -562,7 +444,7 @@ class Figures:
             ],
             drive_bytes_per_s=visits.timing.drive_bytes_per_s if visits.timing else 0.0,
             bytes_per_s=self._rate(visits.read_bytes, self._marks[0].read_bytes),
-            bytes_to_read=left_bytes + visits.pending_bytes,
+            bytes_to_read=int(left.sum()) + visits.pending_bytes,
             read_bytes=visits.read_bytes,
             read_files=visits.read_files,
             mounts=visits.mounts,

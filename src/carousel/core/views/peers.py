@@ -1,36 +1,17 @@
 """What is found against each peer, in words: who is out of whose reach."""
 
-import math
 from collections.abc import Iterable, Iterator
 
 from carousel.core.context import Context
+from carousel.core.peers.absence import absence, named
 from carousel.core.peers.node import LiveNode
 from carousel.core.peers.presence import UP, Kind, Presence
 from carousel.protocol.alarms import Alarm, unreached
 from carousel.protocol.status import TapeServiceStatus
 from carousel.protocol.tape import TAPE
-from carousel.units import count, duration, size
+from carousel.units import size
 
-MAX_NAMED = 5
 HELPS = ("carousel status --all",)
-
-
-def absence(context: Context, node: LiveNode) -> str:
-    name, presence = node.facts.name, node.presence
-    if presence.silent and presence.peer is not None:
-        return f"storage node {name}, which has fallen silent"
-    if presence.peer is not None:
-        callers = _named(presence.faulted_by)
-        return f"storage node {name}" + f", which is too slow for {callers}, or cut off" * bool(
-            callers
-        )
-    if presence.expires_at == math.inf:
-        return (
-            f"storage node {name}, which is away like most of the others "
-            f"(`carousel node write-off {name}` goes on without it)"
-        )
-    left = duration(max(presence.expires_at - context.now, 0))
-    return f"storage node {name}, which is written off in {left} unless it returns"
 
 
 def tape_services(context: Context) -> list[TapeServiceStatus]:
@@ -81,29 +62,29 @@ def alarms(context: Context, workers: Iterable[Presence]) -> Iterator[Alarm]:
     workers, now, durations = list(workers), context.now, context.durations
     stuck = [w for w in workers if w.cut_off and w.complaining_since < before]
     if hung := [each for each in stuck if each.disk_hangs]:
-        message = f"the scratch disk hangs for {_named(hung)}"
+        message = f"the scratch disk hangs for {named(hung)}"
         yield Alarm("node_out_of_reach", "scratch", message, HELPS)
     stuck += [w for w in workers if w.flaps(now, durations) and w.first_strike_at < before]
     if refused := [each for each in stuck if each.distrust]:
         yield Alarm("node_out_of_reach", "secrets", _distrust(refused), HELPS)
     if cut_off := [each for each in stuck if not (each.disk_hangs or each.distrust)]:
-        message = f"most storage nodes are too slow for {_named(cut_off)}, or cut off"
+        message = f"most storage nodes are too slow for {named(cut_off)}, or cut off"
         yield Alarm("node_out_of_reach", "callers", message, HELPS)
     if lost := [each for each in workers if each.unheard_since < before]:
-        message = f"the leader hears nothing from {_named(lost)}"
+        message = f"the leader hears nothing from {named(lost)}"
         yield Alarm("node_out_of_reach", "leader", message, HELPS)
 
 
 def _distrust(callers: list[Presence]) -> str:
     return (
-        f"a token or certificate between most storage nodes and {_named(callers)} has expired or "
+        f"a token or certificate between most storage nodes and {named(callers)} has expired or "
         "is refused: see the log there, and after a renewal give it a new bundle"
     )
 
 
 def of_follower(context: Context, name: str) -> Iterator[Alarm]:
     if callers := context.presences.missing(name):
-        yield unreached(name, _named(callers))
+        yield unreached(name, named(callers))
 
 
 def _of_tape(context: Context, services: list[Presence], before: float) -> Iterator[Alarm]:
@@ -113,13 +94,13 @@ def _of_tape(context: Context, services: list[Presence], before: float) -> Itera
         flaps = service.flaps(context.now, context.durations) and service.first_strike_at < before
         unheard_since = service.unheard_since if service.heard else service.since
         if flaps or (service.cut_off and service.complaining_since < before):
-            message = f"most storage nodes are too slow for {_named([service])}, or cut off"
+            message = f"most storage nodes are too slow for {named([service])}, or cut off"
             if service.disk_hangs:
-                message = f"the disk of {_named([service])} hangs"
+                message = f"the disk of {named([service])} hangs"
             elif service.distrust:
                 message = _distrust([service])
         elif unheard_since < before and (service.peer is not None or len(services) > 1):
-            message = f"the leader hears nothing from {_named([service])}"
+            message = f"the leader hears nothing from {named([service])}"
         else:
             continue
         if relief and service.standby:
@@ -145,23 +126,8 @@ def _of_node(context: Context, node: LiveNode, before: float) -> Alarm | None:
         return Alarm("node_out_of_reach", name, message, HELPS)
     if presence.flaps(context.now, context.durations) and presence.first_strike_at < before:
         message = (
-            f"storage node {name} is too slow for {_named(presence.struck_by)} whenever it has "
+            f"storage node {name} is too slow for {named(presence.struck_by)} whenever it has "
             f"work, and has been dropped {presence.strikes} times in a row"
         )
         return Alarm("node_out_of_reach", name, message, HELPS)
     return None
-
-
-def _named(callers: Iterable[Presence]) -> str:
-    callers = list(callers)
-    parts = []
-    for kind, words, unit in (
-        (Kind.WORKER, "the workers on ", "host"),
-        (Kind.STORAGE, "", "storage node"),
-    ):
-        if hosts := sorted({each.host for each in callers if each.kind is kind}):
-            names = ", ".join(hosts[:MAX_NAMED]) + ", ..." * (len(hosts) > MAX_NAMED)
-            parts.append(f"{words}{count(len(hosts), unit)} ({names})")
-    services = [each.name for each in callers if each.kind is Kind.TAPE]
-    parts += ["the tape service" + f" {name}" * (name != TAPE) for name in services]
-    return " and ".join(parts)

@@ -2,14 +2,13 @@
 
 import math
 
+from carousel.core.blocks.libraries import part_outage
+from carousel.core.blocks.look import Look, Observed
 from carousel.core.blocks.stalls import committed
 from carousel.core.context import Context
 from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR
-from carousel.core.views.libraries import part_outage
-from carousel.core.views.observed import Observed
-from carousel.core.views.rivals import in_its_pools
 from carousel.protocol.tape import is_tranche
 from carousel.units import duration
 
@@ -22,19 +21,20 @@ STUCK_FRACTION = (
 )  # of the buffer: so much cannot be left on disk for a campaign that has stopped
 
 
-def out_of_reach(context: Context, of: Observed, queue: TaskQueue) -> str:
+def out_of_reach(look: Look, queue: TaskQueue) -> str:
     """Say why some of its files cannot be read now, if that is so."""
-    if obstacle := part_outage(context, of, queue):
-        return obstacle.message
-    closed = of.admission.closed
-    if needed := closed and closed & (of.admission.cartridges_left(queue) or set()):
-        return f"it needs {context.catalog.files.cartridge_names[min(needed)]}, which is held"
+    if outage := part_outage(look, queue):
+        return outage.why().message
+    closed = look.barred | look.of.libraries.out
+    if needed := closed and closed & (look.cartridges_left(queue) or set()):
+        return f"it needs {look.catalog.files.cartridge_names[min(needed)]}, which is held"
     return ""
 
 
-def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
+def why_unknown(look: Look, forecaster: Forecaster, queue: TaskQueue) -> str:
     """Nothing, if its end is known."""
-    if reason := out_of_reach(context, of, queue):
+    context, of = look.context, look.of
+    if reason := out_of_reach(look, queue):
         return reason
     if queue.id in of.queues.requests:
         files = context.catalog.files
@@ -43,31 +43,32 @@ def why_unknown(context: Context, of: Observed, forecaster: Forecaster, queue: T
             return "only the site knows how many mounts its files need"
         if not (of.timing and of.drives):
             return "no tape drive is known to be at hand"
-        return _own_tasks(context, of, queue) or _doubt(context, of, forecaster, queue)
+        return _own_tasks(context, of, queue) or _doubt(look, forecaster, queue)
     if reason := _own_tasks(context, of, queue) or _others(context, of, forecaster, queue):
         return reason
     if not forecaster.covers(queue.id):
         return "the leader is still working it out"
     if forecaster.end_at(queue.id) is None:
         return "it would not end as things stand"
-    return _doubt(context, of, forecaster, queue)
+    return _doubt(look, forecaster, queue)
 
 
-def _doubt(context: Context, of: Observed, forecaster: Forecaster, queue: TaskQueue) -> str:
+def _doubt(look: Look, forecaster: Forecaster, queue: TaskQueue) -> str:
     if (end_at := forecaster.end_at(queue.id)) is None:
         return ""
     if (deadline := queue.campaign.spec.deadline) is not None and end_at > deadline:
         return ""  # that promises nothing, and the alert for a missed deadline goes by it
-    left_s = end_at - context.now
-    doubt = forecaster.doubt(queue.id) or _contested_slots(of, queue, left_s)
+    left_s = end_at - look.now
+    doubt = forecaster.doubt(queue.id) or _contested_slots(look, queue, left_s)
     return doubt and f"{doubt}; it may take far more than {duration(left_s)}"
 
 
-def _contested_slots(of: Observed, queue: TaskQueue, left_s: float) -> str:
+def _contested_slots(look: Look, queue: TaskQueue, left_s: float) -> str:
     """A request's forecast takes it to get slots when it needs them. Say why it may not."""
+    of = look.of
     if queue.id not in of.queues.requests or _has_started_all(queue):
         return ""
-    others = in_its_pools(of, queue)
+    others = [it for it in look.running_in(queue.pools) if it is not queue]
     slots = sum([of.slots.get(pool, 0) for pool in queue.pools])
     wanted = min(queue.open_tasks, queue.slots)
     lacking = wanted - max(slots - sum([len(it.runs) for it in others]), 0)

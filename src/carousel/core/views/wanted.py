@@ -4,9 +4,10 @@ import math
 from collections import Counter
 from functools import cache, partial
 
+from carousel.core.blocks.look import Observed
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
-from carousel.core.parts import Parts
+from carousel.core.recall.report import Cause
 from carousel.core.tasks.attempts import Pool, StartLimit, TaskQueue, Worker
 from carousel.core.views.groups import CAMPAIGNS_PER_COUNT_S
 from carousel.protocol.worker import Resources
@@ -15,7 +16,7 @@ LEAST_WORK_S = 60  # a campaign wants no more slots than it could keep busy for 
 
 
 class WantedSlots:
-    def __init__(self, context: Context, of: Parts) -> None:
+    def __init__(self, context: Context, of: Observed) -> None:
         self._context, self._of = context, of
         self._slots: dict[str, int] = {}
         self._until = context.now
@@ -64,11 +65,12 @@ class WantedSlots:
         of, facts = self._of, queue.campaign.facts
         if facts.phase != Phase.QUEUED or queue.slots or facts.paused:
             return False
-        if not of.entrance.waits(queue) or of.entrance.lacks_a_library(queue):
+        obstacles = of.recall.obstacles(queue) if of.recall.is_queued(queue) else ()
+        if not obstacles or obstacles[0].total or obstacles[0].cause is Cause.LIBRARY:
             return False
-        if queue.id in of.queues.seats:
-            return bool(of.replanner.may_yield())
-        return not of.entrance.lacks_a_seat(queue)
+        sick = (it for it in of.queues.running.values() if it.standing or it.stuck)
+        may_yield = (of.yielding.left_s(it) is not None for it in sick)
+        return obstacles[0].cause is not Cause.TURN or any(may_yield)
 
 
 def _returns_with_a_worker(queue: TaskQueue) -> bool:

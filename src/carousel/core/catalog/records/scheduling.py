@@ -56,6 +56,27 @@ class Yielded(Record):
         return f"{held}, so held tasks gave up their claims until a later sweep"
 
 
+class CampaignHeld(Record):
+    """Held tasks keep all of a campaign's room, and it starts no task: see blocks/holds.py."""
+
+    campaign: int
+    beside: list[int] = []  # the campaigns that read its files too, and stood still as well
+    room_bytes: int = 0  # of the buffer
+    behind: int | None = None  # the held tasks are those of this step or parent
+
+
+class CampaignReleased(Record):
+    campaign: int
+
+
 AnySchedulingRecord = (
-    Limited | SplitChosen | OrdersProven | LaterSweep | YieldAfter | HeldUp | Yielded
+    Limited
+    | SplitChosen
+    | OrdersProven
+    | LaterSweep
+    | YieldAfter
+    | HeldUp
+    | Yielded
+    | CampaignHeld
+    | CampaignReleased
 )

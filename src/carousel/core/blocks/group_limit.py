@@ -3,48 +3,39 @@
 import math
 from collections.abc import Iterator
 
+from carousel.core.blocks import kinds
+from carousel.core.blocks.block import Block
+from carousel.core.blocks.look import Look
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import consumers, live_readers, passes_through
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.ties import head_of
 from carousel.core.outputs.deletion import ways_to_room
+from carousel.core.parts import Parts
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.core.views import rivals
-from carousel.core.views.behind import Behind, Reason, listed, names
-from carousel.core.views.observed import Observed
-from carousel.protocol.status import Why
 from carousel.protocol.storage import ROW_BYTES
-from carousel.units import count, size
+from carousel.units import size
 
 
-def waiting_for_steps(of: Observed, queue: TaskQueue) -> Reason | None:
-    """For a campaign whose outputs pass through, and to which the limit gives no more room."""
-    root = queue.campaign.root
+def by_steps(look: Look, queue: TaskQueue) -> Block | None:
+    """Return a block for a campaign whose outputs pass through, and which has used up the limit."""
+    of, name, root = look.of, queue.campaign.name, queue.campaign.root
     if not (passes_through(root) and _is_stopped(of, queue)):
         return None
-    if hold := why_held(of, queue):
-        return hold
-    name = of.group_room.group_of(root)
-    message = f"its outputs count towards the limit of the group {name} until they are removed"
-    commands = [f"carousel group set {name} --outputs SIZE"]
-    steps = [of.queues.all[it.id] for it, _ in live_readers(root) if not it.ended]
+    if held := too_small(look, queue):
+        return held
+    group = of.group_room.group_of(root)
     if root.spec.intermediate and not consumers(root, root.facts.onlookers):
-        message += ": submit the step that reads them"
-        commands.insert(0, f"carousel amend {root.name} --no-intermediate")
-        return Why(limit="outputs", message=message, commands=commands, blocked=not queue.runs)
-    if not any(it.campaign.unfinished for it in steps):
-        if not of.group_room.is_delivering(root):
-            return None
-        message += ", and wait for its destination"
-        return Why(limit="outputs", message=message, commands=commands)
-    message += f", so it goes at the pace of {listed(steps)}"
-    commands = [f"carousel why {step}" for step in names(steps)] * (not queue.runs)
-    why = Why(limit="outputs", message=message, blockers=names(steps), commands=commands)
-    return Behind(why, steps)
+        return kinds.QUOTA_NO_STEP(name, sure=not queue.runs, group=group, root=root.name)
+    steps = [of.queues.all[it.id] for it, _ in live_readers(root) if not it.ended]
+    if any(it.campaign.unfinished for it in steps):
+        return kinds.QUOTA_STEPS(name, steps, group=group, is_idle=not queue.runs)
+    return kinds.QUOTA_DELIVERY(name, group=group) if of.group_room.is_delivering(root) else None
 
 
-def why_held(of: Observed, queue: TaskQueue) -> Why | None:
-    """Say so if a step, or a campaign that it reads, cannot go on until the limit is raised."""
+def too_small(look: Look, queue: TaskQueue) -> Block | None:
+    """Return a block if a step, or a campaign that it reads, needs a higher limit to go on."""
+    of = look.of
     root, name = queue.campaign.root, of.group_room.group_of(queue.campaign)
     if root.step and not _is_stopped(of, queue):
         name = of.group_room.group_of(root := root.step.parent)  # it lacks that one's outputs
@@ -61,7 +52,7 @@ def why_held(of: Observed, queue: TaskQueue) -> Why | None:
     if of.group_room.is_collecting(name):
         return None
     largest = of.group_room.largest(name)
-    if any(_may_free_room(of, it) for it in {parent, *producing}) or any(
+    if any(_may_free_room(look, it) for it in {parent, *producing}) or any(
         it.destination and it.destination.drop and of.group_room.is_delivering(it.root)
         for it in largest
     ):
@@ -71,38 +62,37 @@ def why_held(of: Observed, queue: TaskQueue) -> Why | None:
     need_bytes = kept_bytes + sum(sum(_more_bytes(of, head, name)) for head in heads)
     if need_bytes <= quota:  # it waits for the room that is kept for a step yet to be submitted
         return None
-    need = size(1.01 * need_bytes)  # which is rounded to three figures
-    others = f", beside {count(len(heads) - 1, 'other production')}" * (len(heads) > 1)
-    message = (
-        f"the group {name} keeps {size(kept_bytes)} of outputs and may keep {size(quota)}, which "
-        f"is too little for {parent.name} and the steps that read it{others}. "
-        f"By the sizes so far, they would end under a limit of {need}"
+    need_bytes *= 1.01  # it is shown rounded to three figures
+    leftovers, example = of.production.leftovers(parent) if parent in producing else (0, "")
+    return kinds.QUOTA_TOO_SMALL(
+        queue.campaign.name,
+        group=name,
+        kept_bytes=kept_bytes,
+        quota_bytes=quota,
+        parent=parent.name,
+        more=len(heads) - 1 or None,
+        need_bytes=need_bytes,
+        need=size(need_bytes).replace(" ", ""),
+        stopped=[step.name for step in _stopped_elsewhere(of, parent, name)[:1]],
+        leftover=example if leftovers else None,
+        cures=ways_to_room(it for it in largest if head_of(it) is not head_of(parent)),
     )
-    commands = [f"carousel group set {name} --outputs {need.replace(' ', '')}"]
-    commands += ways_to_room(it for it in largest if head_of(it) is not head_of(parent))
-    for step in _stopped_elsewhere(of, parent, name)[:1]:
-        message += f". Its step {step.name} is stopped by the limit of its own group"
-        commands.insert(0, f"carousel why {step.name}")
-    if parent in producing and (leftovers := of.production.leftovers(parent))[0]:
-        message += f". Some outputs stay for files that no step reads, such as {leftovers[1]!r}"
-        commands.insert(0, f"carousel amend {parent.name} --discard-unread")
-    return Why(limit="held", message=message, commands=commands, blocked=True)
 
 
-def _is_stopped(of: Observed, queue: TaskQueue) -> bool:
+def _is_stopped(of: Parts, queue: TaskQueue) -> bool:
     return bool(queue.ready_tasks()) and of.group_room.room_to_start(queue.campaign) <= 0
 
 
-def _stopped_elsewhere(of: Observed, root: Campaign, name: str) -> list[Campaign]:
+def _stopped_elsewhere(of: Parts, root: Campaign, name: str) -> list[Campaign]:
     """Return its steps that another group's limit has stopped."""
     steps = [it for it, _ in live_readers(root) if not it.ended]
     foreign = [it for it in steps if of.group_room.group_of(it) != name]
     return [it for it in foreign if _is_stopped(of, of.queues.all[it.id])]
 
 
-def _may_free_room(of: Observed, root: Campaign) -> bool:
+def _may_free_room(look: Look, root: Campaign) -> bool:
     """Say whether this campaign's outputs may yet go without a higher limit."""
-    stalls, room = of.figures.stalls, of.group_room
+    of, stalls, room = look.of, look.stalls, look.of.group_room
     if of.group_room.is_delivering(root):
         return True
     for member in (*root.family, *(step for step, _ in live_readers(root))):
@@ -118,12 +108,12 @@ def _may_free_room(of: Observed, root: Campaign) -> bool:
         if not (reader.starved if reader else not queue.open_tasks):
             return True
         awaits_tape = member.reads_tape and queue.open_tasks
-        if awaits_tape and (rivals.is_being_read(of, queue) or not stalls.has_waited_long(queue)):
+        if awaits_tape and (of.recall.is_reading_for(queue) or not stalls.has_waited_long(queue)):
             return True
     return False
 
 
-def _more_bytes(of: Observed, root: Campaign, name: str, inputs: float = 0) -> Iterator[float]:
+def _more_bytes(of: Parts, root: Campaign, name: str, inputs: float = 0) -> Iterator[float]:
     """Estimate the most that a campaign, and each step after it, has yet to add to the group's.
 
     A step has so many `inputs` still to form into tasks.
@@ -141,7 +131,7 @@ def _more_bytes(of: Observed, root: Campaign, name: str, inputs: float = 0) -> I
         yield from _more_bytes(of, step, name, (to_come + gathered) * step.facts.growing)
 
 
-def _may_all_stay(of: Observed, root: Campaign, name: str) -> bool:
+def _may_all_stay(of: Parts, root: Campaign, name: str) -> bool:
     """Say whether its further outputs may wait for more than one task's inputs to gather."""
     if of.production.leftovers(root)[0] or of.group_room.is_refused(root):
         return True
