@@ -31,12 +31,17 @@ def test_no_work_waits_for_a_failover_beside_a_campaign_whose_tasks_all_fail(see
     assert SickSite(seed).run()["failovers at rest"]
 
 
+@pytest.mark.parametrize("seed", [3140, 4167])
+def test_a_new_leader_reads_nothing_for_a_campaign_that_is_on_hold(seed):
+    assert SickSite(seed).run()["failovers at rest"]
+
+
 def test_no_work_waits_for_a_failover_because_the_buffer_was_once_full():
     assert SickSite(2220).run()["failovers at rest"]
 
 
 @known("journal/bugs/failover-forgets-the-breaker.md")
-@pytest.mark.parametrize("seed", [3140, 3333, 3540, 4167])
+@pytest.mark.parametrize("seed", [3333, 3540])
 def test_a_new_leader_reads_no_further_file_of_half_read_tasks_that_cannot_go_on(seed):
     SickSite(seed).run()
 

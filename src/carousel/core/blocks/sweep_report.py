@@ -13,6 +13,7 @@ from carousel.core.parts import Parts
 from carousel.core.peers import shares
 from carousel.core.plan.demand import Ints
 from carousel.core.plan.progress import Progress
+from carousel.core.recall.budgets import SPILL_FRACTION
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.report import Cause, Obstacle
 from carousel.core.tasks.attempts import TaskQueue
@@ -39,6 +40,7 @@ class SweepReport:
         self._idle_bytes: dict[TaskQueue, float] = {}  # kept until somebody acts, the most first
         self._holders: list[TaskQueue] = []  # by what their waiting tasks pin, the most first
         self._all_idle_bytes, self._ranked_until = 0.0, -math.inf
+        self._is_in_use = True  # some campaign takes and frees room
         stalls.on_look = self._look
 
     def is_queued(self, queue: TaskQueue) -> bool:
@@ -142,6 +144,7 @@ class SweepReport:
         kept = ((it, self._keeps_idle_bytes(it)) for it in queues)
         self._idle_bytes = dict(sorted([it for it in kept if it[1]], key=lambda it: -it[1]))
         self._all_idle_bytes = sum(self._idle_bytes.values())
+        self._is_in_use = any(it.at_work and not it.stalled for it in queues)
 
     def _keeps_idle_bytes(self, queue: TaskQueue) -> float:
         holdups = self._of.holdups
@@ -215,9 +218,26 @@ class SweepReport:
             if admission.holds_up(other, queue.id) or other in indirect
         ]
         if standing := list(filter(of.holdups.stands, blockers)):
-            return Obstacle(Cause.SHARER, standing, shut_out)
+            lasts = all(self._bar_lasts(it, queue) for it in standing if it.held)
+            return Obstacle(Cause.SHARER, standing, shut_out and lasts)
         blockers.sort(key=_pinned_bytes, reverse=True)
         return Obstacle(Cause.SHARER, blockers) if blockers else None
+
+    def _bar_lasts(self, one: TaskQueue, other: TaskQueue) -> bool:
+        """Return whether the room that further campaigns may free would not lift this bar."""
+        of, course = self._of, self._admission.course
+        self._rank()
+        if not (of.visits.reading or self._is_in_use):
+            return True
+        if not (course and one.single and other.single) or other.breaker.tripped:
+            return False  # half-read tasks and scouts have ways past a bar
+        column = course.progress.column
+        if one.id not in column or other.id not in column:
+            return False
+        left_bytes = of.buffer.extent_bytes - one.held_bytes
+        return bool(
+            self._budgets.shared[column[one.id], column[other.id]] > SPILL_FRACTION * left_bytes
+        )
 
     def _lasts(self, queue: TaskQueue, since: float) -> bool:
         least_s = max(LASTING_RUNS * (queue.times.typical_s or 0), self._context.durations.stall_s)
