@@ -1,5 +1,7 @@
 """The owners of the scheduler's soft state, side by side. The views read it from here."""
 
+from functools import partial
+
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.moves import Mover
 from carousel.core.campaigns.holdups import Holdups
@@ -8,6 +10,7 @@ from carousel.core.campaigns.yielding import Yielding
 from carousel.core.context import Context
 from carousel.core.outputs.group_room import GroupRoom
 from carousel.core.recall.admission import Admission
+from carousel.core.recall.booking_entrance import BookingEntrance
 from carousel.core.recall.errands import Errands
 from carousel.core.recall.libraries import Libraries
 from carousel.core.recall.media import Media
@@ -32,7 +35,8 @@ class Parts:
         self.visits: Visits = Visits(context, buffer, media)
         visits, self.outages = self.visits, Outages(context, self.visits, media)
         self.admission = admission = Admission(context, buffer, queues, visits, media)
-        self.replanner = Replanner(context, (buffer, queues, visits, media, admission))
+        entrance = partial(BookingEntrance, context, (buffer, queues, admission))
+        self.replanner = Replanner(context, (buffer, queues, visits, media, admission), entrance)
         self.entrance = self.replanner.entrance
         self.errands = Errands(context, (buffer, queues, visits, admission))
         self.blame = Blame(context, queues, self.mover)

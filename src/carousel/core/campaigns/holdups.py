@@ -11,6 +11,7 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.ties import gains_if_it_yields, read_together
 from carousel.core.recall.admission import Admission
+from carousel.core.recall.booking_entrance import BookingEntrance
 from carousel.core.recall.errands import Errands
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.replanning import Replanner
@@ -27,7 +28,7 @@ class Holdups:
     def __init__(
         self,
         catalog: Catalog,
-        parts: tuple[Buffer, TaskQueues, Admission, Replanner, Errands],
+        parts: tuple[Buffer, TaskQueues, Admission, Replanner[BookingEntrance], Errands],
         workforce: Workforce,
         dispatcher: Dispatcher,
     ) -> None:

@@ -9,12 +9,12 @@ from carousel.core.catalog.records import pack
 from carousel.core.plan.demand import Demand, Want
 from carousel.core.plan.guard import find_fallback
 from carousel.core.plan.joins import Joins
-from carousel.core.plan.planner import Plan, make_plan
+from carousel.core.plan.proof import Proof, Prover
 
 MAX_TRIED_ALONE = 4  # each takes a search of the fixed orders
 
 
-def with_blocked_last(plan: Plan, halted: frozenset[int]) -> Plan | None:
+def with_blocked_last(plan: Proof, halted: frozenset[int], prove: Prover) -> Proof | None:
     """A plan as well proven as this one, which begins with a task that can run. The `halted`
     campaigns can run none.
     """
@@ -31,7 +31,7 @@ def with_blocked_last(plan: Plan, halted: frozenset[int]) -> Plan | None:
         if not joins.put_last()[proof.turn.argmin()] and (
             (proof.campaign[0], proof.task[0]) != (old.campaign[0], old.task[0])
         ):
-            return make_plan(demand)
+            return prove(demand)
     return None
 
 

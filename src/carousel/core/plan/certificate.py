@@ -42,21 +42,26 @@ def _proofs(joins: Joins, turn: Ints, splits: list[Split]) -> tuple[Certificate,
     wanted, largest = joins.wanted, np.empty(len(turn), np.int64)
     largest[turn] = np.maximum.reduceat(joins.size[joins.inputs], joins.starts)
     since, until = joins.earliest(turn)[wanted], joins.latest(turn)[wanted]
-    from_disk = empty = _fit(since, until, joins.size[wanted], largest, splits)
+    terms = joins.size[wanted], largest, splits, joins.promised_bytes
+    from_disk = empty = _fit(since, until, *terms)
     if joins.maybe_on_disk.any():
         since[joins.maybe_on_disk[wanted]] = 0
-        from_disk = _fit(since, until, joins.size[wanted], largest, splits)
+        from_disk = _fit(since, until, *terms)
     return empty, from_disk
 
 
-def _fit(since: Ints, until: Ints, kept: Ints, size: Ints, splits: list[Split]) -> Certificate:
+def _fit(
+    since: Ints, until: Ints, kept: Ints, size: Ints, splits: list[Split], promised_bytes: int
+) -> Certificate:
     """Files of the sizes `kept` stay for their spans. At each point, one of `size` comes last."""
-    held_bytes = overlap(since, until, kept, len(size))
+    held_bytes = overlap(since, until, kept, len(size)) + promised_bytes
     holds, need_bytes = True, held_bytes
     for shares in splits:
         needed = held_bytes + gap_bytes(size, shares)
         doubtful = np.flatnonzero(needed > sum(shares))
-        if len(doubtful):
+        if promised_bytes:  # those may be any number of files
+            holds &= not len(doubtful)
+        elif len(doubtful):
             files = overlap(since, until, np.ones(len(kept), np.int64), len(size))[doubtful]
             holds &= bool((files <= _files_to_block(size[doubtful], int(kept.max()), shares)).all())
         need_bytes = np.maximum(need_bytes, needed + (sum(splits[0]) - sum(shares)))

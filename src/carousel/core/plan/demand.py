@@ -56,6 +56,7 @@ class Demand:
     names: Sequence[str] = ()  # of the cartridges
     has_choice: bool = False  # some files could be read from another library instead
     doubled: Flags | None = None  # by cartridge: all its files could
+    promised_bytes: int = 0  # are kept at every turn, for requests that come after the last
 
     @property
     def splits(self) -> list[tuple[int, ...]]:

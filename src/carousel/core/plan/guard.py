@@ -44,6 +44,7 @@ class Fallback:
     need_bytes: int  # the most that it takes from an empty buffer
     early_bytes: int  # of what is on disk, the files that the first turn does not need
     least_spare_bytes: int
+    promised_bytes: int  # see `Demand`
 
 
 def find_fallback(demand: Demand, joins: Joins) -> Fallback | None:
@@ -121,7 +122,7 @@ def _best(
             order, on_disk = np.argsort(turn), joins.files[joins.maybe_on_disk]
             campaign, task = joins.campaign[order], joins.task_id[order]
             early_bytes = int(demand.size[on_disk[due[on_disk] > 0]].sum())
-            sizes = peak_bytes, early_bytes, int(spare_bytes.min())
+            sizes = peak_bytes, early_bytes, int(spare_bytes.min()), demand.promised_bytes
             return Fallback(splits, fixed, turn, campaign, task, spare_bytes, due, on_disk, *sizes)
     return None
 
@@ -153,6 +154,7 @@ class Guard:
         self._stretch_spare = np.minimum.reduceat(fallback.spare_bytes, firsts)
         self._stretch_due = np.add.reduceat(self._bytes_due, firsts)
         self._headroom = self._stretch_spare  # for a file that is due in each, from the head's on
+        self._promised_bytes = 0  # beyond those for which the order was proven
         self._sure_bytes, self._measured = 0, False  # at most the least headroom; and exactly so
         self._measure()
 
@@ -169,6 +171,11 @@ class Guard:
         """Grant nothing for the tasks after so many turns."""
         self._open_turns = len(self._fallback.task) if turns is None else turns
 
+    def promise(self, size_bytes: int) -> None:
+        """Keep so much room at every turn, for the requests that come after the last."""
+        self._promised_bytes, self._measured = size_bytes - self._fallback.promised_bytes, False
+        self._measure()
+
     def bars(self, file: int) -> bool:
         return file < len(self._due) and self._due[file] >= self._open_turns
 
@@ -179,7 +186,7 @@ class Guard:
         """Whether the file may be read now. Call `count` if it is."""
         if self.bars(file):
             return False
-        if size + self._idle_bytes <= self._sure_bytes or not self._is_new_and_early(file):
+        if size + self._idle_bytes <= self._sure_bytes or not self.is_new_and_early(file):
             return True
         if not self._reviewed:
             self._review()
@@ -188,6 +195,7 @@ class Guard:
             return True
         self._measure()
         left_bytes = int(spare_bytes[self._front[self._front < due]].min()) - self._early_bytes
+        left_bytes -= self._promised_bytes
         if self._idle_bytes and -self._gap_bytes <= left_bytes - self._idle_bytes < size:
             return False
         if size <= self._headroom[due // self._width - self._head // self._width]:
@@ -223,7 +231,7 @@ class Guard:
         return self._front, spare_bytes - self._early_bytes
 
     def count(self, file: int, size: int) -> None:
-        if self._is_new_and_early(file):
+        if self.is_new_and_early(file):
             self._early_at[file] = True
             self._add(self._due[file], size)
             self._sure_bytes -= size
@@ -238,7 +246,7 @@ class Guard:
         known = on_disk[on_disk < len(self._due)]
         new = distinct(self._early_among(known[~self._early[known]]))
         if not len(new):
-            return True
+            return self._promised_bytes <= 0 or self.headroom_bytes(0) >= 0
         self._early[new] = True
         self._add_all(self._fallback.due[new], sizes := self._files.size[new])
         self._sure_bytes -= int(sizes.sum())
@@ -289,9 +297,10 @@ class Guard:
             first = min(self._head // self._width, len(self._stretch_due) - 1)
             later_bytes = np.cumsum(self._stretch_due[first:][::-1])[::-1]
             self._headroom = np.minimum.accumulate(self._stretch_spare[first:] - later_bytes)
+            self._headroom -= self._promised_bytes
             self._sure_bytes, self._measured = self._headroom.item(-1), True
 
-    def _is_new_and_early(self, file: int) -> bool:
+    def is_new_and_early(self, file: int) -> bool:
         return file < len(self._due) and self._due[file] > self._head and not self._early_at[file]
 
     def _early_among(self, files: Ints) -> Ints:

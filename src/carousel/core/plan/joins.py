@@ -50,6 +50,7 @@ class Joins:
         self.counts: Ints = counts[self._open]
         self.starts: Ints = np.cumsum(self.counts) - self.counts
         self.task = repeated(np.arange(len(self.counts), dtype=np.int32), self.counts)
+        self.promised_bytes = demand.promised_bytes
         self.size: Ints = demand.size[self.files]
         self.cartridge: Ints = demand.cartridge[self.files]
         used[:] = False

@@ -20,11 +20,12 @@ from carousel.core.plan.demand import (
     ranks,
     sorting_order,
 )
-from carousel.core.plan.guard import Fallback, find_fallback, improvise_fallback
+from carousel.core.plan.guard import Fallback, find_fallback
 from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.layout import Layout, spread
 from carousel.core.plan.lists import task_lists
 from carousel.core.plan.lots import parts, sort_into_lots
+from carousel.core.plan.proof import Proof, prove_joins
 from carousel.core.plan.repeats import repeated
 
 PLAIN, LEAD, MINOR = range(3)  # what a file is to the tasks with several inputs
@@ -76,10 +77,9 @@ class Starts:
 
 
 @dataclass(frozen=True, slots=True)
-class Plan:
+class Plan(Proof):
     """A *lot* is the files of one kind on one cartridge. Lots are in order of cartridge."""
 
-    demand: Demand
     files: Ints  # all that are claimed, by cartridge
     first_file: Ints  # by cartridge, and one more: where its `files` begin
     lot: Ints  # by file id, or -1
@@ -90,45 +90,16 @@ class Plan:
     kinds: Kinds
     rank: Ints  # by cartridge: its place in the sweep
     starts: Starts | None
-    fallback: Fallback | None  # none if no task is joined, or no order fits
-    largest_bytes: int  # of the files that are not on disk
     largest_task_bytes: int
-
-    @property
-    def certified(self) -> bool:
-        return self.fits(self.demand.shares)
-
-    @property
-    def joins_proven(self) -> bool:
-        """As `certified`, but a file that is too large may keep a task with one input waiting."""
-        return self._joins_fit(self.demand.shares)
-
-    def is_joined(self, file: int) -> bool:
-        known = 0 <= file < len(self.lot) and self.lot[file] >= 0
-        return bool(known and self.kinds.role[self.lot_kind[self.lot[file]]] != PLAIN)
-
-    def fits(self, shares: tuple[int, ...]) -> bool:
-        """Whether the work is sure to finish on these nodes, which may not be those planned for."""
-        return self.largest_bytes <= max(shares, default=0) and self._joins_fit(shares)
-
-    def _joins_fit(self, shares: tuple[int, ...]) -> bool:
-        if not (self.fallback and self.starts):
-            return not self.starts
-        splits = self.fallback.splits
-        if sorted(shares) in map(sorted, splits):
-            return True
-        gaps_bytes = max(len(shares) - len(splits[0]), 0) * self.starts.gap_bytes
-        lost_bytes = sum(splits[0]) - sum(shares) + gaps_bytes
-        return lost_bytes + self.fallback.early_bytes <= self.fallback.least_spare_bytes
 
 
 def make_plan(demand: Demand) -> Plan:
     count, readers = demand.cartridges, _readers(demand)
     role, masks = np.zeros(len(demand.size), np.uint8), [readers] * 4
-    rank, starts, fallback = ranks(np.argsort(spread(count, demand.names))), None, None
-    if has_joins(demand):
-        joins = Joins(demand)
-        fallback = find_fallback(demand, joins) or improvise_fallback(demand, joins)
+    rank, starts = ranks(np.argsort(spread(count, demand.names))), None
+    joins = Joins(demand) if has_joins(demand) else None
+    joined_files, gaps_bytes, fallback = prove_joins(demand, joins)
+    if joins:
         layout = Layout(
             joins.counts, joins.inputs, joins.size, joins.cartridge, joins.on_disk, count
         )
@@ -148,6 +119,8 @@ def make_plan(demand: Demand) -> Plan:
         task_bytes = int(sizes.max(initial=task_bytes))
     return Plan(
         demand=demand,
+        joined_files=joined_files,
+        gap_bytes=gaps_bytes,
         files=lots.files,
         first_file=lots.first_file,
         lot=lots.lot,

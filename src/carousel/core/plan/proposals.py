@@ -13,12 +13,11 @@ from carousel.core.plan.guard import Fallback, find_fallback
 from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.lots import parts
 from carousel.core.plan.planner import (
-    Plan,
     least_buffer_bytes,
     make_plan,
     shortfall,
 )
-from carousel.core.plan.progress import Progress
+from carousel.core.plan.proof import Proof, Prover
 from carousel.core.plan.repeats import repeated
 from carousel.core.plan.unheard import with_sure_first
 from carousel.errors import CarouselError, TooLarge
@@ -27,7 +26,7 @@ from carousel.units import size
 
 @dataclass(frozen=True, slots=True)
 class Proposal:
-    progress: Progress
+    plan: Proof
     joiners: list[int]  # the waiting campaigns that it includes
     left_out: frozenset[int]
     # Those that it leaves out, and would even if the buffer were empty. With each, the room that it
@@ -53,6 +52,7 @@ def propose(
     halted: frozenset[int] | None = None,
     unheard_bytes: int = 0,
     sick: frozenset[int] = frozenset(),
+    prove: Prover = make_plan,
 ) -> Proposal:
     """Plan for the active campaigns, and for as many of the waiting ones as fit beside them.
 
@@ -71,33 +71,33 @@ def propose(
         return replace(running, wants=list({want.campaign: want for want in wants}.values()))
 
     demand = including([])
-    plan, need_bytes = _trial(including(waiting)) if waiting else (None, None)
+    plan, need_bytes = _trial(including(waiting), prove) if waiting else (None, None)
     joiners = waiting if plan else []
     left_out = {} if plan else {want.campaign: need_bytes for want in waiting}
     if not plan and len(waiting) > 1:
         for want in waiting:
-            larger, left_out[want.campaign] = _trial(including([*joiners, want]))
+            larger, left_out[want.campaign] = _trial(including([*joiners, want]), prove)
             if larger:
                 plan, joiners = larger, [*joiners, want]
                 del left_out[want.campaign]
-    plan, sure_turns = plan or make_plan(demand), 0
+    plan, sure_turns = plan or prove(demand), 0
     if not (plan.certified or joiners) and sum(full_shares) > sum(demand.shares):
-        plan = make_plan(replace(demand, shares=full_shares, leaving=np.r_[demand.leaving, aside]))
+        plan = prove(replace(demand, shares=full_shares, leaving=np.r_[demand.leaving, aside]))
         if unheard_bytes:
-            sure = with_sure_first(plan, demand.shares, unheard_bytes, sick)
+            sure = with_sure_first(plan, demand.shares, unheard_bytes, sick, prove)
             plan, sure_turns = sure or (plan, 0)
             halted = None  # no other order can be proven
     if halted is not None:
-        plan = with_blocked_last(plan, halted) or plan
+        plan = with_blocked_last(plan, halted, prove) or plan
     drain = not (plan.certified or plan.fallback) and len(demand.leaving) > 0
     return Proposal(
-        Progress(plan),
+        plan,
         [want.campaign for want in joiners],
         frozenset(left_out),
         {campaign: need for campaign, need in left_out.items() if need is not None},
         drain or None in left_out.values(),
         {
-            want.campaign: in_the_way(including(joiners), want, yielding)
+            want.campaign: in_the_way(including(joiners), want, yielding, prove)
             for want in waiting
             if yielding and want.campaign in left_out
         },
@@ -117,7 +117,9 @@ def _apart(demand: Demand) -> frozenset[int]:
     return frozenset(w.campaign for w in singles if not joined[w.tasks.inputs[w.open]].any())
 
 
-def in_the_way(demand: Demand, want: Want, yielding: frozenset[int]) -> frozenset[int]:
+def in_the_way(
+    demand: Demand, want: Want, yielding: frozenset[int], prove: Prover = make_plan
+) -> frozenset[int]:
     """The fewest of these running campaigns that must give up their claims for one that waits to
     come in. None, if that would not help, or if it is enough that the others' files leave.
     """
@@ -133,7 +135,7 @@ def in_the_way(demand: Demand, want: Want, yielding: frozenset[int]) -> frozense
         wants = [its for its in (own | {want.campaign: want}).values() if its.campaign not in gone]
         staying = [files for campaign, files in pinned.items() if campaign not in gone]
         on_disk = np.unique(np.concatenate([empty.on_disk, *staying]))
-        return _trial(replace(empty, wants=wants, on_disk=on_disk))[0] is not None
+        return _trial(replace(empty, wants=wants, on_disk=on_disk), prove)[0] is not None
 
     gone = frozenset(pinned)
     if not (gone and fits_without(gone)):
@@ -144,14 +146,14 @@ def in_the_way(demand: Demand, want: Want, yielding: frozenset[int]) -> frozense
     return gone
 
 
-def _trial(demand: Demand) -> tuple[Plan | None, int | None]:
+def _trial(demand: Demand, prove: Prover) -> tuple[Proof | None, int | None]:
     """A plan that lets all in. Failing that, the room that they need, unless a drain would do."""
     demand = replace(demand, past=[])
     empty = demand.emptied()
     from_empty = find_fallback(empty, Joins(empty)) if has_joins(empty) else None
     # The review of one that is alone has found it a way.
     if from_empty or sum(want.joined for want in demand.wants) == 1 or not has_joins(empty):
-        plan = make_plan(demand)
+        plan = prove(demand)
         if plan.joins_proven and _splits(plan.fallback) >= _splits(from_empty):
             return plan, None
         if plan.largest_bytes > max(demand.shares):

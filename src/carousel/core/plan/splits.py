@@ -47,9 +47,9 @@ class _Trial(NamedTuple):
 
 def choose(live: Demand, waiting: list[Want], proposal: Proposal, options: Options) -> Choice:
     """`live` and `waiting` are what the proposal was made from."""
-    plan = proposal.progress.plan
+    plan = proposal.plan
     sure = plan.certified and (not plan.fallback or plan.fallback.fixed)
-    sure &= not (plan.starts and options.overfull[options.in_force])
+    sure &= not (plan.has_joins and options.overfull[options.in_force])
     sure &= not options.cramped[options.in_force]
     sure &= not options.within_reach or plan.fits(options.within_reach[options.in_force])
     if sure and not proposal.crowded_out and options.in_force == 0:

@@ -15,16 +15,16 @@ from carousel.core.plan.blocked import blocked_tasks
 from carousel.core.plan.certificate import Split, gap_bytes
 from carousel.core.plan.demand import Demand, Flags, Want, sums
 from carousel.core.plan.joins import Joins
-from carousel.core.plan.planner import Plan, make_plan
+from carousel.core.plan.proof import Proof, Prover
 
 
 class Sure(NamedTuple):
-    plan: Plan
+    plan: Proof
     turns: int  # only so many of its fixed order may be read for
 
 
 def with_sure_first(
-    plan: Plan, live: Split, unheard_bytes: int, halted: frozenset[int]
+    plan: Proof, live: Split, unheard_bytes: int, halted: frozenset[int], prove: Prover
 ) -> Sure | None:
     """`plan` is for all nodes. Those that have not been heard hold at most `unheard_bytes`."""
     if not plan.fallback:
@@ -44,7 +44,7 @@ def with_sure_first(
             last[want.campaign] = pack(later) if first[its].any() else b""
     if (first != joins.put_last()).all():
         last = demand.last
-    plan, turns = make_plan(replace(demand, wants=wants, last=last)), int(first.sum())
+    plan, turns = prove(replace(demand, wants=wants, last=last)), int(first.sum())
     proof = plan.fallback
     return Sure(plan, turns) if proof and proof.fixed and proof.turn[first].max() < turns else None
 

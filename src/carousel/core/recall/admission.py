@@ -1,10 +1,11 @@
 """Keeps every drive on a visit: feeds those that are open, begins new ones, and ends some early."""
 
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import replace
 from functools import partial
 from itertools import chain
-from typing import NamedTuple
+from typing import cast
 
 import numpy as np
 
@@ -12,19 +13,20 @@ from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import ORDERED
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.plan.demand import Flags, Floats, Ints
+from carousel.core.plan.demand import Demand, Flags, Floats, Ints, Want
 from carousel.core.plan.fairness import Lane, Standing
-from carousel.core.plan.guard import Guard
-from carousel.core.plan.planner import PLAIN
+from carousel.core.plan.planner import PLAIN, Plan, make_plan
 from carousel.core.plan.progress import Progress
-from carousel.core.recall import mount_rule
+from carousel.core.plan.proof import Proof
+from carousel.core.plan.sources import sourced
 from carousel.core.recall.bids import Bids
 from carousel.core.recall.budgets import Budgets
 from carousel.core.recall.course import Course, Legacy
 from carousel.core.recall.failing import mount_cost_s
+from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
-from carousel.core.recall.orders import AHEAD_FRACTION, Lack, Orders
+from carousel.core.recall.orders import Lack, Orders
 from carousel.core.recall.outlook import Outlook
 from carousel.core.recall.remains import Remains
 from carousel.core.recall.requests import Requests
@@ -36,36 +38,21 @@ from carousel.core.recall.visits import FEW_READS, Visit, Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import GOLDEN_RATIO
 from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.listing import among
 from carousel.protocol.tape import Read
 
-PACKING_FRACTION = 1 / 16  # of the buffer: if gaps on the nodes could waste more, they are packed
 
-
-class Blockage(NamedTuple):
-    """The guard keeps room for a task that cannot run. With it, all that tells which others can."""
-
-    campaign: int
-    task: int
-    halted: frozenset[int]  # campaigns that run nothing
-    closed: frozenset[int]
-    held_tasks: int
-
-
-class Admission:
+class Admission(Guarded):
     def __init__(
         self, context: Context, buffer: Buffer, queues: TaskQueues, visits: Visits, media: Media
     ) -> None:
-        self._context, self._files = context, context.catalog.files
-        self._buffer, self._queues, self._visits, self._media = buffer, queues, visits, media
+        super().__init__(context, buffer, queues, visits, media)
         self.orders = Orders(context, buffer, queues, visits, media)
-        self._retries = Retries(context, buffer, visits, media, self.orders)
+        self._retries = Retries(context, buffer, visits, media)
         self.outlook = Outlook(context, queues)
         self.requests = Requests(context, buffer, queues, media)
         self.budgets = Budgets(context, queues, buffer, self.outlook, self.requests)
-        self._libraries, parts = (
-            media.libraries,
-            (visits, self.requests, self.budgets, self.outlook),
-        )
+        parts = visits, self.requests, self.budgets, self.outlook
         self.turns = {
             it: Turns(context, parts, it, partial(self._reads_in, it)) for it in self._libraries
         }
@@ -73,11 +60,6 @@ class Admission:
         self._scouts = Scouts(buffer, self.budgets)
         self.progress: Progress | None = None
         self.course: Course | None = None  # once the library has given its timing, too
-        self.guard: Guard | None = None
-        self.unsure = False  # copies have turned up that the guard cannot vouch for
-        self.frozen = False  # so that the buffer drains for a campaign that waits
-        self.apart: frozenset[int] = frozenset()  # campaigns whose files no proof counts
-        self.lack = Lack.NOTHING  # why a drive is without a visit
         self.over_budget_since: dict[int, float] = {}
         self._routes: dict[int, Route] = {}  # by visit
         self._legacy = Legacy()  # of the last plan
@@ -87,29 +69,8 @@ class Admission:
         self._seen: object = None  # how things stood when those were last tried
         self._review_due = self._recount_due = False
         self._reshuffle_due: set[Library] = set()
+        self._barring = frozenset[int]()  # the requests whose files the last plan left out
         self._hellos = 0  # of tape services, when the visits were last bound
-
-    @property
-    def barred(self) -> frozenset[int]:
-        """The cartridges that may not be mounted."""
-        return frozenset(self._context.catalog.site.held_cartridges) | set(self._media.unreadable)
-
-    @property
-    def closed(self) -> frozenset[int]:
-        """Those, and the others on which no plan counts."""
-        barred, out = self.barred, self._libraries.out
-        return barred | out if barred else out
-
-    @property
-    def drives(self) -> int:
-        return self._limited(sum([library.usable_drives for library in self._libraries]))
-
-    def drives_in(self, library: Library) -> int:
-        return self._limited(library.usable_drives)
-
-    def _limited(self, drives: int) -> int:
-        limit = self._context.catalog.site.drive_limit
-        return drives if limit is None else min(limit, drives)
 
     def standing(self, lane: Lane) -> Standing:
         """Return a lane's standing where it has had most."""
@@ -149,24 +110,6 @@ class Admission:
     def gapless(self) -> int | None:
         return self.orders.gapless
 
-    def halted(self) -> frozenset[int]:
-        """The campaigns with several inputs a task that can run none."""
-        live = self._queues.swept.values()
-        return frozenset(q.id for q in live if not q.single and (q.stalled or q.stuck))
-
-    def blockage(self) -> Blockage | None:
-        if not (first := self.guard.first_task() if self.guard else None):
-            return None
-        (campaign, task), closed, live = first, self.closed, self._queues.swept.values()
-        halted = self.halted()
-        lacking = [file for file in campaign.inputs(task) if file not in self._buffer.by_file]
-        shut = bool(closed) and not closed.isdisjoint(map(self._media.cartridge, lacking))
-        if self.progress and len(barred := self.progress.plan.demand.barred):
-            shut |= bool(np.isin(lacking, barred).any())
-        if not (shut or campaign.state_at[task] or campaign.id in halted):
-            return None
-        return Blockage(campaign.id, task, halted, closed, sum([q.held for q in live]))
-
     def can_read_more(self, campaign: int) -> bool:
         """Whether it has files left on cartridges that may be mounted, or no plan has said yet."""
         left = self.cartridges_left(self._queues.all[campaign])
@@ -195,17 +138,6 @@ class Admission:
             return False
         unanswered = chain(self._buffer.deleting.values(), self._visits.strays())
         return all(copy.store.node.away for copy in unanswered)
-
-    @property
-    def at_limit(self) -> bool:
-        """Whether an operator's limit on the drives allows no further visit."""
-        limit, visits = self._context.catalog.site.drive_limit, self._visits
-        return limit is not None and limit < visits.drive_count and len(visits.open) >= self.drives
-
-    @property
-    def knows_the_buffer(self) -> bool:
-        """Whether every copy and every read of earlier leaders is on the books."""
-        return self._visits.trusted and not self._buffer.taking_in and bool(self._buffer.room_bytes)
 
     @property
     def proof(self) -> Course | None:
@@ -307,17 +239,47 @@ class Admission:
         if self.course and self.course.starter:
             self.course.starter.gone_all(files)
 
-    def follow(self, progress: Progress) -> None:
+    def prove(self, demand: Demand) -> Proof:
+        return make_plan(demand)
+
+    def prepare(self, plan: Proof) -> Callable[[], None]:
+        return partial(self._follow, Progress(cast(Plan, plan)))
+
+    def _follow(self, progress: Progress) -> None:
         self._legacy = self.course.legacy if self.course else self._legacy
         self.progress, self.course, self._bound = progress, None, False
-        gap_bytes = progress.plan.starts.gap_bytes if progress.plan.starts else 0
-        self._buffer.pack(gap_bytes > PACKING_FRACTION * self._buffer.room_bytes)
+        self._put_in_force(progress.plan)
 
-    def obey(self, guard: Guard | None) -> None:
-        self.guard, self.unsure = guard, False
-        if guard:
-            guard.forget_unclaimed()
-            self._visits.wait_for_log = True
+    def rerouted(self) -> None:
+        self.requests.relist(self._queues.requests.values())
+
+    def largest_unread_bytes(self) -> int:
+        if not (progress := self.progress):
+            return 0
+        return int(progress.plan.demand.size[progress.state > 0].max(initial=0))
+
+    def booked_files(self) -> Ints:
+        return self.requests.booking.unread()
+
+    def wants_a_plan(self) -> bool:
+        course, drifted = self.course, self.remains and self.remains.has_drifted
+        is_outdated = course and (
+            course.links_outdated or course.outgrown or (drifted and drifted())
+        )
+        return self._barring != self.requests.barring or bool(is_outdated)
+
+    def begin_plan(self, joiners: list[Want]) -> Callable[[Demand], Demand]:
+        """Leave out the files of requests that are over budget, and choose among files' copies."""
+        self._barring, barred = self.requests.barring, self.requests.barred_files()
+        if not (sources := self.requests.sources()):
+            return lambda demand: replace(demand, barred=barred)
+        detoured = list(self._media.detours)
+
+        def seconds(files: Ints) -> tuple[Ints, Ints]:
+            cartridges, positions = self._files.seconds(files)
+            return np.where(among(files, detoured), -1, cartridges), positions
+
+        return lambda demand: sourced(replace(demand, barred=barred), joiners, sources, seconds)
 
     def reconsider(self) -> None:
         """Something that limits the visits has changed."""
@@ -327,16 +289,6 @@ class Admission:
         """Run times or slots may have changed, or with `recount` the campaigns' claims."""
         self._review_due = True
         self._recount_due |= recount
-
-    def enforce_limits(self) -> None:
-        """End the visits that an operator's hold or limit forbids."""
-        closed, limit = self.barred, self._context.catalog.site.drive_limit
-        held = self._context.catalog.site.held_cartridges
-        for number, visit in enumerate(list(self._visits.open.values())):
-            barred = visit.cartridge in (held if visit.is_retry else closed)
-            if barred or (limit is not None and number >= limit):
-                self._visits.withdraw(visit)
-        self.reconsider()
 
     def catch_up(self) -> None:
         """Follow the copies that have come and gone, and take up a new plan."""
@@ -406,7 +358,7 @@ class Admission:
                 idle_bytes = 0
             self.guard.begin_step(idle_bytes, used_bytes, starts.gap_bytes if starts else 0)
         if retries:
-            self._retries.order(course, self.drives)
+            self._retries.order(self.drives, partial(orders.admit_failing, course))
         self._start_due(course)
         hungry, visits.hungry = sorted(visits.hungry.values(), key=lambda visit: visit.id), {}
         for visit in hungry:
@@ -552,7 +504,7 @@ class Admission:
         visits.changed = False
 
     def _fill(self, course: Course, library: Library) -> Lack:
-        while self.orders.allowance and self._may_queue(library):
+        while self.orders.allowance and self.may_queue(library):
             if len(self._visits.feeding_in[library]) < self.drives_in(library):
                 bids = self._bids(course, library)
                 if not (library.obstacles.slowed and self._open_elsewhere(course, bids, library)):
@@ -563,22 +515,6 @@ class Admission:
                 break
             self._refresh(course)
         return Lack.NOTHING
-
-    def _may_queue(self, library: Library) -> bool:
-        """The library chooses the drives, so only the number of visits can keep it to a limit."""
-        visits, limit = self._visits, self._context.catalog.site.drive_limit
-        waiting, drives = visits.open_in[library].values(), self.drives_in(library)
-        if not library.obstacles.may_visit:
-            return False
-        if library.out:  # its overdue reads give up their drives, and keep their room
-            held_bytes = sum([v.pending_bytes for v in visits.unsettled() if v.library is library])
-            if held_bytes > AHEAD_FRACTION * self._buffer.room_bytes / len(self._libraries):
-                return False
-        if limit is not None and limit < visits.drive_count:
-            return len(waiting) < drives and not self.at_limit
-        return len(waiting) < 2 * drives or mount_rule.queue_is_short(
-            library.timing, waiting, drives
-        )
 
     def _bids(self, course: Course, library: Library) -> Bids:
         parts, turns = (self._buffer, self.outlook, self.budgets), self.turns[library]
@@ -753,7 +689,7 @@ class Admission:
             files = self._scouts.files(queue, course.progress, self.closed)
             cartridges = np.unique(course.plan.demand.cartridge[files])
             for cartridge in cartridges[~self._busy(course)[cartridges]].tolist():
-                if not self._may_queue(self._libraries.of(cartridge)):
+                if not self.may_queue(self._libraries.of(cartridge)):
                     return
                 route = course.router.route(cartridge, queue.id, course.router.nothing, None)
                 visit = self._visits.new(cartridge)

@@ -4,6 +4,7 @@ A campaign with one input a task cannot gridlock the buffer, and gets its claims
 with several gets them once its room is booked. Only one with several and a seat waits for a plan.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
 from functools import partial
 
@@ -17,11 +18,8 @@ from carousel.core.catalog.records import Cause, OutputsUnflagged, Phase, TaskFl
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, Want, distinct
 from carousel.core.recall.additions import Additions
-from carousel.core.recall.admission import Admission
 from carousel.core.recall.booking import has_claims
-from carousel.core.recall.stops import Line
 from carousel.core.recall.turnstile import Turnstile
-from carousel.core.recall.unbooked import Unbooked
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import HELD_STATES, TaskQueues
 
@@ -32,18 +30,18 @@ REOPENED = {
 }
 
 
-class Entrance:
+class Entrance(ABC):
     def __init__(
         self,
         context: Context,
-        parts: tuple[Buffer, TaskQueues, Admission],
+        parts: tuple[Buffer, TaskQueues],
         replan: Callable[[], None],
         is_planning: Callable[[], bool],
     ) -> None:
         self._is_planning = is_planning
         self._context, self._catalog, self._replan = context, context.catalog, replan
-        self._buffer, self._queues, self._admission = parts
-        self._requests, self._limits = self._admission.requests, context.settings.seats
+        self._buffer, self._queues = parts
+        self._limits = context.settings.seats
         self.returning: set[int] = set()  # campaigns that stand aside, and may come back
         self.second_sweep: set[int] = set()  # campaigns whose deferred tasks are due
         self.retried: dict[int, Ints] = {}  # by campaign: tasks that wait to be open again
@@ -55,15 +53,28 @@ class Entrance:
         self._unindexed: dict[int, TaskQueue] = {}
         self._unseated: dict[int, TaskQueue] = {}  # they are large, and no seat was free
         self._idle: set[int] = set()  # active, but they needed no seat when last looked at
-        self._unbooked = Unbooked(self._requests, self._waiting_files)
-        self._unreachable: dict[int, TaskQueue] = {}  # those that wait for a library instead
-        self.at_limit: set[Line] = set()  # of those lines: their requests hold all that they may
-        self._refused: set[Line] = set()  # of those lines: their first has found no room
-        self._seen: object = None  # how things stood when those were last tried
         self._seats = len(self._queues.seats)
         self.turnstile = Turnstile(self._catalog, self._queues)
         for queue in self._queues.on_tape.values():
             self._take_up_retries(queue)
+
+    @abstractmethod
+    def _admit_request(self, queue: TaskQueue) -> None:
+        """Let in a request with several inputs a task, now or later, or give it a seat."""
+
+    @abstractmethod
+    def _started(self, queue: TaskQueue) -> None:
+        """A campaign that was active under an earlier leader is indexed, and has its queue."""
+
+    @abstractmethod
+    def _changed(self, queue: TaskQueue) -> None:
+        """What the campaign has left to read, or whether it can run, is not as it was."""
+
+    def _is_in_line(self, queue: TaskQueue) -> bool:
+        return False
+
+    def review_lines(self) -> None:
+        return
 
     def consider(self, queue: TaskQueue) -> None:
         """The campaign, or some of its tasks, may now wait to be let in."""
@@ -79,14 +90,6 @@ class Entrance:
             if step.reads_tape and step.facts.phase == Phase.QUEUED:
                 self.consider(self._queues.all[step.id])
 
-    def reach_again(self) -> None:
-        """A library may have come back."""
-        self._news |= self._unreachable
-        self._unreachable = {}
-
-    def lacks_a_library(self, queue: TaskQueue) -> bool:
-        return queue.id in self._unreachable and self.waits(queue)
-
     def regroup(self, queues: Iterable[TaskQueue]) -> None:
         """These campaigns may count otherwise towards a group's limits, or those have changed."""
         for queue in queues:
@@ -95,7 +98,7 @@ class Entrance:
             turned &= queue.id in self._queues.on_tape
             if (was_held := self.turnstile.holds(queue)) or queue.id in self._queues.on_tape:
                 self.turnstile.review(queue)
-            if turned or was_held or self.turnstile.holds(queue) or self._unbooked.line_of(queue):
+            if turned or was_held or self.turnstile.holds(queue) or self._is_in_line(queue):
                 self.consider(queue)
 
     def _needs_room(self, queue: TaskQueue) -> bool:
@@ -103,11 +106,6 @@ class Entrance:
         campaign = queue.campaign
         grows = campaign.active and campaign.facts.growing
         return has_claims(campaign) or grows or self.waits(queue)
-
-    def review_lines(self) -> None:
-        """Requests that wait for room may have fallen sick, recovered or changed their priority."""
-        if self._unbooked.refile():
-            self._seen = None
 
     def waits(self, queue: TaskQueue) -> bool:
         """Whether it, or some of its tasks, have yet to be let in."""
@@ -125,20 +123,11 @@ class Entrance:
 
     def waits_for_a_plan(self) -> list[TaskQueue]:
         seated = (self._queues.all[campaign] for campaign in sorted(self._queues.seats))
-        return [queue for queue in seated if self.waits(queue) and not _stays_single(queue)]
-
-    def lacks_room(self, queue: TaskQueue) -> bool:
-        """Whether it waits for a booking or for a seat, or for its group, which no plan changes."""
-        if self._awaits_its_turn(queue) or self.lacks_a_library(queue):
-            return True
-        unbooked = bool(self._unbooked.line_of(queue))
-        return self.waits(queue) and (unbooked or queue.id in self._unseated)
+        return [queue for queue in seated if self.waits(queue) and not stays_single(queue)]
 
     def is_crowded_out(self, queue: TaskQueue) -> bool:
         """Whether it waits for other campaigns to end. Any other wait may be over in a moment."""
-        at_limit = self._awaits_its_turn(queue) or self._unbooked.line_of(queue) in self.at_limit
-        lasting = at_limit or self.lacks_a_seat(queue) or self.lacks_a_library(queue)
-        return self.lacks_room(queue) and lasting
+        return self._awaits_its_turn(queue) or (self.waits(queue) and self.lacks_a_seat(queue))
 
     def has_turned_away(self, queue: TaskQueue) -> bool:
         """Say whether the campaign, or those of its tasks that wait, have been found not to fit."""
@@ -148,16 +137,8 @@ class Entrance:
         """Say whether tasks wait only to hear if they fit. That answer needs no task to commit."""
         if not self.waits(queue) or self.has_turned_away(queue):
             return False
-        if (line := self._unbooked.line_of(queue)) and queue.id not in self._queues.seats:
-            return not (line in self._refused or self._admission.frozen or self._cannot_book())
         unseen = queue.id in self._news or queue.id in self._unindexed
         return unseen or self.indexing or self._is_planning()
-
-    def _cannot_book(self) -> bool:
-        """Say whether bookings wait for a peer that is away, and not just for a new leader."""
-        context = self._context
-        is_new = context.now < context.started_at + context.durations.tape_alarm_s
-        return not (self._admission.knows_the_buffer or self._buffer.taking_in or is_new)
 
     def lacks_a_seat(self, queue: TaskQueue) -> bool:
         return queue.id in self._unseated
@@ -192,7 +173,7 @@ class Entrance:
     def note_parent(self, queue: TaskQueue, *, is_sick: bool) -> None:
         if is_sick != queue.parent_is_sick:
             self._queues.note_parent(queue, is_sick=is_sick)
-            self._requests.relist([queue])
+            self._changed(queue)
             self.review_lines()
 
     def is_indexed(self, queue: TaskQueue) -> bool:
@@ -216,8 +197,6 @@ class Entrance:
     def stopped(self, queue: TaskQueue) -> None:
         self.second_sweep.discard(queue.id)
         self.retried.pop(queue.id, None)
-        if self._unbooked.remove(queue):
-            self._seen = None
         if queue.id not in self._queues.on_tape:
             self.in_part.discard(queue.id)
             self._idle.discard(queue.id)
@@ -230,29 +209,6 @@ class Entrance:
                 self._queues.seat(queue)
                 self._unseated.pop(queue.id, None)
                 self._replan()
-
-    def is_stuck(self) -> bool:
-        return bool(self._unbooked.lines)
-
-    def seat_the_stuck(self, stuck: list[TaskQueue], served: set[tuple[str, str]]) -> None:
-        """Seat these requests, and the first that wait for a booking, if nothing at all moves.
-
-        A seat is no way round an owner's limit, so not while a drive reads for them: `served`.
-        """
-        requests = self._requests
-        firsts = [
-            next(iter(waiting.values()))
-            for line, waiting in self._unbooked.lines.items()
-            if not (line.stalled or (line in self.at_limit and line.lane[:2] in served))
-        ]
-        moving = (
-            q.runs or (q.ready and not q.stalled)
-            for q in self._queues.running.values()
-            if not q.stuck
-        )
-        if self._admission.knows_the_buffer and self._admission.quiet and not any(moving):
-            able = (queue for queue in stuck + firsts if not queue.stalled)
-            self.seat([queue for queue in able if not requests.is_laden(requests.lane_of(queue))])
 
     def advance(self) -> None:
         queues = self._queues
@@ -269,8 +225,6 @@ class Entrance:
         self._seats = len(queues.seats)
         if not self.indexing and (self._unindexed or queues.readers is None):
             self._index()
-        if self._unbooked.lines or self.at_limit:
-            self._book_some()
 
     def want(self, queue: TaskQueue, *, joining: bool = False) -> Want:
         """Return its part of the demand. With `joining`, that has the tasks that wait, too."""
@@ -305,7 +259,7 @@ class Entrance:
         context, campaign = self._context, queue.campaign
         if len(riders := np.flatnonzero(campaign.rides() & want.open_among(len(campaign.state)))):
             context.record(OutputsUnflagged(context.now, queue.id, pack(riders), TaskFlag.RIDES))
-            self._requests.relist([queue])
+            self._changed(queue)
         self._reopen(queue, want)
         if not is_in_part(campaign):
             self.in_part.discard(queue.id)
@@ -339,7 +293,7 @@ class Entrance:
         proven = campaign.active and queue.id in self._catalog.site.in_fixed_order
         if queue.id in queues.seats or (self._is_small(queue) and not proven):
             return
-        if _stays_single(queue):
+        if stays_single(queue):
             free = len(queues.seats) < self._limits.singles
         else:
             free = self._group_has_a_seat(queue)
@@ -372,27 +326,26 @@ class Entrance:
 
     def _admit(self, queue: TaskQueue) -> None:
         queues, campaign, seated = self._queues, queue.campaign, queue.id in self._queues.seats
-        grows = campaign.waiting and _stays_single(queue) and self.waits(queue)
+        grows = campaign.waiting and stays_single(queue) and self.waits(queue)
         if grows or not self.is_indexed(queue):
             self._unindexed[queue.id] = queue
             return
         if campaign.active and not queue.live:
             queues.start(queue)
-            self._requests.started(queue)
+            self._started(queue)
         if not self.waits(queue):
             return
-        if _stays_single(queue):
+        if stays_single(queue):
             self.let_in(queue)
         elif not (seated or queue.id in self._unseated):
-            self._unbooked.add(queue)
-            self._seen = None
+            self._admit_request(queue)
         if seated:
             self._replan()
 
     def _index(self) -> None:
         """A request is indexed on the spot, so that it starts in the same step."""
         asked, self._unindexed, self.indexing = list(self._unindexed.values()), {}, True
-        growing = [queue for queue in asked if _stays_single(queue) and self.waits(queue)]
+        growing = [queue for queue in asked if stays_single(queue) and self.waits(queue)]
         additions = Additions(self._context, self._queues, asked, growing)
         done = partial(self._indexed, asked, additions)
         seated = any(queue.id in self._queues.seats for queue in asked)
@@ -410,62 +363,6 @@ class Entrance:
                 self._admit(queue)
         if self._unindexed:
             self._context.wake(self._context.now)
-
-    def _book_some(self) -> None:
-        """Each line's requests are booked in their order, and the lines take turns."""
-        admission, requests = self._admission, self._requests
-        if self._unbooked.follow(admission.barred):
-            self._seen = None
-        seen = requests.counts, self._buffer.room_bytes, admission.proof
-        if seen == self._seen or not admission.knows_the_buffer:
-            return
-        self._seen = seen
-        self.at_limit.clear()
-        self._refused.clear()
-        for line in sorted(self._unbooked.lines, key=lambda line: admission.standing(line.lane)):
-            waiting = self._unbooked.lines[line]
-            while waiting and self._is_settled(queue := next(iter(waiting.values())), line):
-                self._unbooked.remove(queue)
-            if waiting:
-                requests.refuse()
-
-    def _waiting_files(self, queue: TaskQueue, want: Want | None = None) -> Ints:
-        want = want or self.want(queue, joining=True)
-        return distinct(want.tasks.inputs_of(np.flatnonzero(want.open)))
-
-    def _is_settled(self, queue: TaskQueue, line: Line) -> bool:
-        """Book the request's room and let it in, or seat it. False if it must go on waiting."""
-        admission, requests = self._admission, self._requests
-        if not self.waits(queue) or queue.id in self._queues.seats:
-            return True
-        want = self.want(queue, joining=True)
-        files = self._waiting_files(queue, want)
-        if requests.needs_a_library_that_is_out(files):
-            self._unreachable[queue.id] = queue
-            return True
-        size_bytes, cost_bytes = (
-            self._catalog.files.bytes_of(files),
-            requests.booking.cost_bytes(files),
-        )
-        if not requests.allow(line, size_bytes):
-            self.at_limit.add(line)
-            return False
-        if cost_bytes > admission.spare_bytes:
-            requests.ask_for_room(line, cost_bytes)
-            self._refused.add(line)
-            return False
-        if any(not other.single for other in self._queues.swept.values()):
-            if not admission.proof:
-                return False
-            if not admission.count_early(files):
-                self.seat([queue])
-                if queue.id not in self._queues.seats:
-                    self._refused.add(line)
-                return queue.id in self._queues.seats
-        requests.booking.add(files)
-        requests.charge(line, size_bytes)
-        self.let_in(queue, want)
-        return True
 
 
 def unstarted_parent(campaign: Campaign) -> Campaign | None:
@@ -490,5 +387,5 @@ def _tasks_of(queue: TaskQueue) -> TaskBatch:
     return queue.campaign.waiting or queue.campaign.tasks
 
 
-def _stays_single(queue: TaskQueue) -> bool:
+def stays_single(queue: TaskQueue) -> bool:
     return len(_tasks_of(queue).inputs) == _tasks_of(queue).count

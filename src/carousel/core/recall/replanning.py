@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
-from typing import NamedTuple
+from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
 
@@ -17,15 +17,14 @@ from carousel.core.catalog.records import Cause, Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.peers import shares
 from carousel.core.plan.demand import Demand, Ints, Want
-from carousel.core.plan.guard import Guard, surplus
-from carousel.core.plan.planner import Plan
+from carousel.core.plan.guard import surplus
+from carousel.core.plan.proof import Proof
 from carousel.core.plan.proposals import Proposal, fits_at_once, propose, refusal
-from carousel.core.plan.sources import sourced
 from carousel.core.plan.splits import Choice
 from carousel.core.plan.stills import Stills
 from carousel.core.recall.additions import Additions
-from carousel.core.recall.admission import Admission, Blockage
 from carousel.core.recall.entrance import REOPENED, Entrance
+from carousel.core.recall.guarded import Blockage, Guarded
 from carousel.core.recall.media import Media
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.sharing import Sharing
@@ -34,10 +33,11 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.errors import CarouselError, Conflict
 from carousel.protocol.commands import CampaignSpec
-from carousel.protocol.listing import among
 from carousel.units import size
 
 RETRY_FRACTION = 1 / 50
+
+E = TypeVar("E", bound=Entrance)
 
 
 class Obstacles(NamedTuple):
@@ -60,17 +60,16 @@ class _Begun(NamedTuple):
     yielding: frozenset[int]
 
 
-class Replanner:
+class Replanner(Generic[E]):
     def __init__(
         self,
         context: Context,
-        parts: tuple[Buffer, TaskQueues, Visits, Media, Admission],
+        parts: tuple[Buffer, TaskQueues, Visits, Media, Guarded],
+        make_entrance: Callable[[Callable[[], None], Callable[[], bool]], E],
     ) -> None:
         self._context, self._catalog = context, context.catalog
         self._buffer, self._queues, self._visits, self._media, self._admission = parts
-        self.entrance = Entrance(
-            context, (self._buffer, self._queues, self._admission), self.replan, self._is_planning
-        )
+        self.entrance = make_entrance(self.replan, self._is_planning)
         # These two are of the last proposal, the first unless things have changed since.
         self.crowded_out: dict[int, int] = {}
         self.choice = Choice(0)
@@ -87,7 +86,6 @@ class Replanner:
         self._copies_known = False  # all that earlier leaders ordered
         self._blind = False  # the work needs the room of a node whose copies are not known
         self._obstacles: Obstacles | None = None  # to the last plan, if it left a wish unmet
-        self._barring = frozenset[int]()  # the requests whose files the last plan left out
         self._sick = frozenset[int]()  # left out of the reads beside an unheard node
         self._blockage: Blockage | None = None  # the last for which another order was sought
         self._gapless: int | None = None  # the last file for which another split was sought
@@ -112,11 +110,11 @@ class Replanner:
         admission = self._admission
         if self._media.rerouted:
             self._media.rerouted = False
-            admission.requests.relist(self._queues.requests.values())
+            admission.rerouted()
             self.replan()
         if self.busy or self._buffer.taking_in:
             return
-        self._stale |= self._barring != admission.requests.barring
+        self._stale |= admission.wants_a_plan()
         self._copies_known = self._copies_known or self._visits.all_known
         if self._visits.trusted and not self._tape_known:
             self._tape_known = True
@@ -124,9 +122,6 @@ class Replanner:
         self._stale |= admission.unsure
         self._look_for_obstructions()
         self._stale |= self._obstacles is not None and self._weighed != self._yielding()
-        if course := admission.course:
-            self._stale |= course.links_outdated or course.outgrown
-            self._stale |= bool(admission.remains and admission.remains.has_drifted())
         if not (self._stale or self._obstacles_shrank()):
             if admission.frozen and admission.drained and not self._blind:
                 # The bytes in use do not show a drain while other campaigns go on.
@@ -248,13 +243,11 @@ class Replanner:
         self._context.run(lambda: next(filter(None, reasons), None), then, is_review=True)
 
     def review_buffer_limit(self, buffer_bytes: int, node_bytes: int | None) -> None:
-        progress, guard = self._admission.progress, self._admission.guard
+        plan, guard = self._admission.plan, self._admission.guard
         most_bytes = max(self._nominal_shares(draining=False, limit_bytes=buffer_bytes))
         most_bytes = most_bytes if node_bytes is None else node_bytes
-        if progress is None or not progress.state.any():
+        if plan is None or not (largest_bytes := self._admission.largest_unread_bytes()):
             return
-        plan = progress.plan
-        largest_bytes = int(plan.demand.size[progress.state > 0].max())
         if largest_bytes > most_bytes:
             raise Conflict(
                 f"a buffer of {size(buffer_bytes)} leaves each node at most "
@@ -336,15 +329,15 @@ class Replanner:
             spare_shares=self._spare_shares(),
             on_disk=self._buffer.files(),
             leaving=np.r_[self._unstaged(), aside if lent else aside[:0]],
-            barred=admission.requests.barred_files(),
             closed=admission.closed,
             replaced=(*files.replaced, files.entries(list(detours))),
             past=[self._past(queue) for queue in self._cast() if queue not in active],
             last=self._catalog.site.put_last,
             names=files.cartridge_names,
+            promised_bytes=admission.promised_bytes,
         )
         joiners = [self.entrance.want(queue, joining=True) for queue in waiting]
-        self.busy, self._stale, self._barring = True, False, admission.requests.barring
+        self.busy, self._stale = True, False
         full_shares = self._nominal_shares(draining=False)
         yielding = self._yielding()
         if self._blockage != admission.blockage():
@@ -352,7 +345,10 @@ class Replanner:
         halted = self._blockage.halted if self._blockage else None
         unheard = copy_snapshot.unheard_bytes(self._context) * (self._copies_known and not lent)
         self._sick = sick = admission.halted() if unheard else frozenset()
-        terms, placed = (full_shares, aside, yielding, halted, unheard, sick), self._placer(joiners)
+        terms, placed = (
+            (full_shares, aside, yielding, halted, unheard, sick),
+            admission.begin_plan(joiners),
+        )
         additions = Additions(self._context, queues, [], waiting)
         sharing = Sharing(self._context, self._buffer, demand, joiners, self._gap_bytes())
         begun = _Begun(
@@ -363,12 +359,15 @@ class Replanner:
             copy_snapshot.unheard(self._context),
             yielding,
         )
-        self._context.run(
-            lambda: sharing.choose(
-                _indexed(propose(placed(stills.unpacked(demand)), joiners, *terms), additions)
-            ),
-            partial(self._proposed, partial(self._planned, begun, additions, sharing), sharing),
-        )
+        follow = list[Callable[[], None]]()
+
+        def work() -> Proposal:
+            proposal = propose(placed(stills.unpacked(demand)), joiners, *terms, admission.prove)
+            follow.append(admission.prepare(proposal.plan))
+            return sharing.choose(_indexed(proposal, additions))
+
+        planned = partial(self._planned, begun, additions, sharing, lambda: follow[0]())
+        self._context.run(work, partial(self._proposed, planned, sharing))
 
     def _want(self, queue: TaskQueue, stills: Stills) -> Want:
         if queue.id in self.entrance.in_part:
@@ -379,21 +378,9 @@ class Replanner:
         """Say whether it must be left out of the demand, in which it would change the orders."""
         return queue.id in self.entrance.in_part and not self.entrance.want(queue).open.any()
 
-    def _placer(self, joiners: list[Want]) -> Callable[[Demand], Demand]:
-        """Return the work of choosing among the files' copies."""
-        if not (sources := self._admission.requests.sources()):
-            return lambda demand: demand
-        detoured = list(self._media.detours)
-
-        def seconds(files: Ints) -> tuple[Ints, Ints]:
-            cartridges, positions = self._catalog.files.seconds(files)
-            return np.where(among(files, detoured), -1, cartridges), positions
-
-        return lambda demand: sourced(demand, joiners, sources, seconds)
-
     def _unstaged(self) -> Ints:
         """Return the files that a proof must count, though they are neither staged nor on order."""
-        return np.concatenate([self._buffer.leaving(), self._admission.requests.booking.unread()])
+        return np.concatenate([self._buffer.leaving(), self._admission.booked_files()])
 
     def _cast(self) -> list[TaskQueue]:
         """The campaigns over which the fixed orders were last proven."""
@@ -406,7 +393,7 @@ class Replanner:
         self, then: Callable[[Proposal, dict[int, int]], None], sharing: Sharing, proposal: Proposal
     ) -> None:
         """If no order fits, find which of the copies that were counted as gone are in the way."""
-        plan = proposal.progress.plan
+        plan = proposal.plan
         fits = plan.certified or plan.fallback or sharing.choice.fallback
         if fits or not (returned := self._returned(plan)):
             then(proposal, {})
@@ -424,6 +411,7 @@ class Replanner:
         begun: _Begun,
         additions: Additions,
         sharing: Sharing,
+        follow: Callable[[], None],
         proposal: Proposal,
         in_the_way: dict[int, int],
     ) -> None:
@@ -435,13 +423,13 @@ class Replanner:
         paused = any(queue.campaign.facts.paused for queue in self._queues.swept.values())
         self.behind_paused = proposal.left_out if lasts and paused else frozenset()
         self._found_blockers = any(proposal.in_the_way.values())
-        admission, plan = self._admission, proposal.progress.plan
+        admission, plan = self._admission, proposal.plan
         on_disk = np.r_[self._buffer.files(), self._unstaged()]
-        counts_on_absent = bool(plan.starts) and sum(plan.demand.shares) > begun.sure_bytes
+        counts_on_absent = plan.has_joins and sum(plan.demand.shares) > begun.sure_bytes
         if counts_on_absent:
             on_disk = np.r_[on_disk, copy_snapshot.aside(self._buffer)]
         self._blind = counts_on_absent and begun.unheard
-        guard = Guard(plan.fallback, self._catalog, on_disk) if plan.fallback else None
+        guard = admission.new_guard(plan.fallback, on_disk) if plan.fallback else None
         if in_the_way:
             for file, number in () if self._stale else in_the_way.items():
                 if (copy := self._buffer.by_file.get(file)) and copy.id == number:
@@ -460,7 +448,7 @@ class Replanner:
         if overtaken and additions.add_tasks:  # so the plan names tasks that the catalog lacks
             admission.frozen = self._stale = True
             return
-        admission.follow(proposal.progress)
+        follow()
         complete = plan.certified and sharing.settled and not self._blind
         if not overtaken:
             if proposal.joiners:
@@ -471,7 +459,7 @@ class Replanner:
                 now = self._context.now
                 self._context.record(r.OrdersProven(now, site.in_fixed_order, plan.demand.last))
             # Where no order can be found again, the one in force is still good.
-            admission.obey(guard if guard or joined or not plan.starts else admission.guard)
+            admission.obey(guard if guard or joined or not plan.has_joins else admission.guard)
             self._move_split(sharing, plan, on_disk)
             if plan.fallback:  # files that are pinned now may be all that rules out a fixed order
                 listable = plan.fallback.fixed and self._copies_known
@@ -488,8 +476,8 @@ class Replanner:
         self._stale |= overtaken
         admission.reconsider()
 
-    def _move_split(self, sharing: Sharing, plan: Plan, on_disk: Ints) -> None:
-        moved, guard = sharing.move(on_disk)
+    def _move_split(self, sharing: Sharing, plan: Proof, on_disk: Ints) -> None:
+        moved, guard = sharing.move(on_disk, self._admission.new_guard)
         if moved:
             self._admission.obey(guard)
             self.replan()
@@ -500,15 +488,15 @@ class Replanner:
             if sharing.settled:  # as things were when the plan was begun
                 self.review_split()
 
-    def _returned(self, plan: Plan) -> dict[int, int]:
+    def _returned(self, plan: Proof) -> dict[int, int]:
         returned = copy_snapshot.returned(self._context, self._buffer)
         return {file: number for file, number in returned.items() if plan.is_joined(file)}
 
-    def _still_fits(self, plan: Plan) -> bool:
+    def _still_fits(self, plan: Proof) -> bool:
         shares = self._buffer.shares
         return plan.joins_proven if shares == plan.demand.shares else plan.fits(shares)
 
-    def _covers(self, plan: Plan) -> bool:
+    def _covers(self, plan: Proof) -> bool:
         """Whether no task has been retried since: that takes no plan while its campaign waits."""
         joined = [want for want in plan.demand.wants if want.joined]
         now = [self.entrance.want(self._queues.all[want.campaign]).open for want in joined]
@@ -517,7 +505,7 @@ class Replanner:
             for is_open, want in zip(now, joined, strict=True)
         )
 
-    def _let_in(self, joiners: list[int], plan: Plan) -> None:
+    def _let_in(self, joiners: list[int], plan: Proof) -> None:
         context, wants = self._context, plan.demand.wants
         cast = sorted(want.campaign for want in wants + plan.demand.past if want.joined)
         if cast != self._catalog.site.in_fixed_order:

@@ -1,13 +1,15 @@
 """Moves the split of the cap, with each plan, as far as the accepted work can follow."""
 
+from collections.abc import Callable
+
 from carousel.core.buffer import copy_snapshot
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.core.peers import shares
 from carousel.core.plan.demand import Demand, Ints, Want
-from carousel.core.plan.guard import Guard
-from carousel.core.plan.planner import Plan
+from carousel.core.plan.guard import Fallback, Guard
+from carousel.core.plan.proof import Proof
 from carousel.core.plan.proposals import Proposal
 from carousel.core.plan.splits import Choice, Options, choose
 
@@ -48,20 +50,22 @@ class Sharing:
             self.choice = choose(self._demand, self._waiting, proposal, self._options)
         return proposal
 
-    def keep(self, plan: Plan) -> None:
+    def keep(self, plan: Proof) -> None:
         """Record the split in force, if this plan has a fixed order for it."""
         split, proof = self._options.splits[self._options.in_force], plan.fallback
-        if not plan.starts or (
+        if not plan.has_joins or (
             proof and proof.fixed and sorted(split) in map(sorted, proof.splits)
         ):
             self._record(self._options.in_force)
 
-    def move(self, on_disk: Ints) -> tuple[bool, Guard | None]:
+    def move(
+        self, on_disk: Ints, new_guard: Callable[[Fallback, Ints], Guard]
+    ) -> tuple[bool, Guard | None]:
         """Say whether the split has changed, and give the guard for the new one."""
         number, fallback = self.choice.split, self.choice.fallback
         if number == self._options.in_force:
             return False, None
-        guard = Guard(fallback, self._context.catalog, on_disk) if fallback else None
+        guard = new_guard(fallback, on_disk) if fallback else None
         if guard:
             placed = self.choice.by_bytes or not self._overfull(self._splits[number])
             if not (placed and self._all_counted and guard.catch_up(on_disk)):

@@ -1,0 +1,83 @@
+"""The proof that the accepted work can finish in the buffer. Making one is slow and pure."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import numpy as np
+
+from carousel.core.plan.certificate import gap_bytes
+from carousel.core.plan.demand import Demand, Ints
+from carousel.core.plan.guard import Fallback, find_fallback, improvise_fallback
+from carousel.core.plan.joins import Joins, has_joins
+from carousel.core.plan.repeats import repeated
+
+
+@dataclass(frozen=True, slots=True)
+class Proof:
+    demand: Demand
+    joined_files: Ints  # the inputs of the open tasks that have several, in rising order
+    gap_bytes: int  # the most that gaps on the nodes can cost one of those files
+    fallback: Fallback | None  # none if no task is joined, or no order fits
+    largest_bytes: int  # of the files that are not on disk
+
+    @property
+    def has_joins(self) -> bool:
+        return bool(len(self.joined_files))
+
+    @property
+    def certified(self) -> bool:
+        return self.fits(self.demand.shares)
+
+    @property
+    def joins_proven(self) -> bool:
+        """As `certified`, but a file that is too large may keep a task with one input waiting."""
+        return self._joins_fit(self.demand.shares)
+
+    def is_joined(self, file: int) -> bool:
+        at = int(self.joined_files.searchsorted(np.int32(file)))
+        return at < len(self.joined_files) and self.joined_files.item(at) == file
+
+    def fits(self, shares: tuple[int, ...]) -> bool:
+        """Whether the work is sure to finish on these nodes, which may not be those planned for."""
+        return self.largest_bytes <= max(shares, default=0) and self._joins_fit(shares)
+
+    def _joins_fit(self, shares: tuple[int, ...]) -> bool:
+        if not self.fallback:
+            return not self.has_joins
+        splits = self.fallback.splits
+        if sorted(shares) in map(sorted, splits):
+            return True
+        gaps_bytes = max(len(shares) - len(splits[0]), 0) * self.gap_bytes
+        lost_bytes = sum(splits[0]) - sum(shares) + gaps_bytes
+        return lost_bytes + self.fallback.early_bytes <= self.fallback.least_spare_bytes
+
+
+Prover = Callable[[Demand], Proof]
+
+
+def prove(demand: Demand) -> Proof:
+    joins = Joins(demand) if has_joins(demand) else None
+    return Proof(demand, *prove_joins(demand, joins), _largest_unread_bytes(demand))
+
+
+def prove_joins(demand: Demand, joins: Joins | None) -> tuple[Ints, int, Fallback | None]:
+    """Return a proof's `joined_files`, `gap_bytes` and `fallback`."""
+    if joins is None:
+        return np.zeros(0, np.int32), 0, None
+    largest = joins.size[joins.wanted].max(keepdims=True)
+    return (
+        joins.files[joins.wanted].astype(np.int32),
+        int(max(gap_bytes(largest, demand.shares)[0], largest[0])),
+        find_fallback(demand, joins) or improvise_fallback(demand, joins),
+    )
+
+
+def _largest_unread_bytes(demand: Demand) -> int:
+    if not demand.wants:
+        return 0
+    unread = np.zeros(len(demand.size), np.bool_)
+    for want in demand.wants:
+        is_open = repeated(want.open, np.diff(want.tasks.offsets)) if want.joined else want.open
+        unread[want.tasks.inputs[is_open]] = True
+    unread[demand.on_disk] = False
+    return int(demand.size.max(initial=0, where=unread))
