@@ -99,6 +99,10 @@ class Guarded(ABC):
     def released_all(self, files: Ints) -> None:
         """Likewise for any number, of which these are in the buffer."""
 
+    def is_frozen(self, file: int) -> bool:
+        """Return whether a drain keeps the file on tape."""
+        return True
+
     def wants_a_plan(self) -> bool:
         return False
 

@@ -52,7 +52,7 @@ class Scouts:
             tasks = np.flatnonzero(queue.campaign.state == TaskState.OPEN)
             costs: dict[int, int] = {
                 task: _bytes(files, progress)
-                for task in _candidates(tasks, number, queue.breaker.failed)
+                for task in candidates(tasks, number, queue.breaker.failed)
                 if (files := _lacking(queue, task, progress))
                 and closed.isdisjoint(progress.plan.demand.cartridge[files].tolist())
             }
@@ -65,7 +65,7 @@ class Scouts:
         return replace(spell, scout=None, scouts=MAX_SCOUTS)
 
 
-def _candidates(tasks: Ints, scout: int, failed: set[int]) -> list[int]:
+def candidates(tasks: Ints, scout: int, failed: set[int]) -> list[int]:
     """Return the tasks from which the scout with this number is taken, the best first.
 
     There may be room for only one or two. So those come from the two ends, first the one that is

@@ -78,6 +78,7 @@ class Visits:
         # set this stays, since an order that did not wait would overtake those that do.
         self.wait_for_log = False
         self.mounts = 0
+        self.on_arrival: Callable[[list[Copy]], None] = lambda copies: None
         self._draining: dict[int, Visit] = {}  # ended, with reads not yet accounted for
 
     def new(self, cartridge: int) -> Visit:
@@ -188,6 +189,7 @@ class Visits:
         if copies:
             self._credit(copies)
             self._media.arrived(copies)
+            self.on_arrival(copies)
         prefetch.entries(self.visit_of, copies)
         for copy in copies:
             visit = self.visit_of.get(copy)

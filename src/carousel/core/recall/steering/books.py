@@ -1,0 +1,454 @@
+"""The books of room: which tasks are open, and which files are debts and pins.
+
+A task with one input is open while its file is in the buffer, so only linked campaigns have marks.
+Nothing here is durable, or enters the proof: `recount` finds marks and pins from the buffer.
+"""
+
+from collections import defaultdict, deque
+from collections.abc import Callable, Iterable, Sequence
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.buffer.store import NO_FILES, Copy
+from carousel.core.catalog.bulk import extended
+from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.context import Context
+from carousel.core.plan.demand import Ints, distinct
+from carousel.core.recall.guarded import Guarded
+from carousel.core.recall.media import Media
+from carousel.core.recall.steering.needs import OPEN, OUT, WAITING, Need, Party
+from carousel.core.tasks.queues import TaskQueues
+
+MAX_OWED_AGAIN = 2**14  # lost inputs of open tasks. If more are lost at once, their tasks close
+
+
+class Claimants:
+    """Who reads one file. For a file that is not booked, this holds until the step ends."""
+
+    __slots__ = ("owners", "tasks", "waiting", "wide")
+
+    def __init__(self) -> None:
+        self.owners: list[Need] = []
+        self.waiting: dict[Need, int] = {}  # how many unopened tasks, of each linked campaign
+        self.tasks: list[tuple[Need, int]] = []  # those tasks, unless they are in `wide`
+        self.wide: Sequence[tuple[Need, Ints]] = ()
+
+
+class Books:
+    def __init__(
+        self, context: Context, parts: tuple[Buffer, TaskQueues, Media], line: Guarded
+    ) -> None:
+        self._context, self._files, self._line = context, context.catalog.files, line
+        self._buffer, self._queues, self._media = parts
+        self.needs: dict[int, Need] = {}  # by campaign
+        self.linked: dict[Need, None] = {}
+        self.callers: dict[int, dict[Need, None]] = defaultdict(dict)  # who has a stop there
+        self.debts: dict[int, dict[int, list[Need]]] = defaultdict(dict)  # cartridge: file: to whom
+        self.owed_on: dict[int, int] = {}  # debt: its cartridge
+        self.owed_bytes = self.pinned_bytes = 0
+        self.fronts: set[int] = set()  # debts that are leads
+        self.pins: dict[int, list[Need]] = {}  # file: the campaigns with unopened readers
+        self.old_pins: deque[tuple[float, int]] = deque()  # since when, and which file
+        self.guests: set[int] = set()
+        self.loans: dict[int, Party] = {}
+        self.news: dict[int, int] = defaultdict(int)  # by cartridge: rises with its stops and debts
+        self.on_order: dict[int, list[Need]] = {}  # file: who claimed it when it was ordered
+        self.unready_bytes = 0.0
+        self.wants_a_drive: Callable[[Need, int], None] = lambda need, cartridge: None
+        self.unsure: list[Need] = []  # linked campaigns that wait for a `recount`
+        self._claimants: dict[int, Claimants] = {}
+
+    @property
+    def free_bytes(self) -> int:
+        return self._buffer.free_bytes - self.owed_bytes
+
+    def is_booked(self, file: int) -> bool:
+        return self._buffer.counted_at[file] or file in self.owed_on
+
+    def unbooked(self, files: Iterable[int]) -> list[int]:
+        counted, owed = self._buffer.counted_at, self.owed_on
+        return [file for file in files if not (counted[file] or file in owed)]
+
+    def weight(self, need: Need, files: Iterable[int]) -> float:
+        """Return a task's part of its inputs, which it may share with the campaign's others."""
+        size = self._files.size.item
+        return float(sum(map(size, files))) * need.queue.distinct + 1
+
+    def measure(self) -> None:
+        """Add up the pins and the loans again, since files may have other sizes now."""
+        size = self._files.size.item
+        self.pinned_bytes, self.owed_bytes = sum(map(size, self.pins)), sum(map(size, self.owed_on))
+        for need in self.linked:
+            need.pinned_bytes = sum(map(size, need.pins.keys() - self.guests))
+        for party in set(self.loans.values()):
+            party.lent_bytes = 0
+        for file, party in self.loans.items():
+            party.lent_bytes += size(file)
+
+    # Who reads a file.
+
+    def begin_step(self) -> None:
+        self._claimants.clear()
+
+    def claimants(self, file: int) -> Claimants:
+        if file not in self._claimants:
+            self.look_up([file])
+        return self._claimants[file]
+
+    def look_up(self, files: list[int]) -> None:
+        """Find the claimants of many distinct files at once, which is quicker."""
+        known, readers, needs = self._claimants, self._queues.readers, self.needs
+        files = [file for file in files if file not in known]
+        found = [Claimants() for _ in files]
+        known.update(zip(files, found, strict=True))
+        pairs, wide = readers.pairs(files) if readers else ((), [])
+        for place, campaign, task in pairs:
+            need = needs.get(campaign)
+            if need and need.queue.campaign.state_at[task] <= LAST_CLAIMING:
+                its = found[place]
+                if need not in its.owners:
+                    its.owners.append(need)
+                if need.linked and task < len(need.mark_at) and need.mark_at[task] == WAITING:
+                    its.waiting[need] = its.waiting.get(need, 0) + 1
+                    its.tasks.append((need, task))
+        for file in wide:
+            its = known[file]
+            for campaign, tasks in readers.views(file) if readers else ():
+                need = needs.get(campaign)
+                if need and (need.queue.campaign.state[tasks] <= LAST_CLAIMING).any():
+                    its.owners += [need] * (need not in its.owners)
+                    if need.linked and len(tasks := _marked(need, tasks, WAITING)):
+                        its.waiting[need] = its.waiting.get(need, 0) + len(tasks)
+                        its.wide = [*its.wide, (need, tasks)]
+
+    # Stops.
+
+    def waiting_at(self, need: Need, cartridge: int) -> tuple[Ints, Ints] | None:
+        """Return the leads on a cartridge of the campaign's unopened tasks, and those tasks."""
+        if cartridge not in need.stops or not need.index:
+            return None
+        files, tasks = need.index.leads.at(cartridge)
+        if need.linked:
+            waits = need.marks[tasks] == WAITING
+        else:
+            waits = (need.queue.campaign.state[tasks] | self._buffer.counted[files]) == 0
+        if len(files := files[waits]):
+            return files, tasks[waits]
+        del need.stops[cartridge], self.callers[cartridge][need]
+        return None
+
+    def add_stops(self, need: Need, cartridges: Iterable[int]) -> None:
+        """The campaign may have unopened tasks on these cartridges, for its routes' ends."""
+        known, library_of = need.index.leads.bytes if need.index else {}, self._media.libraries.of
+        for cartridge in cartridges:
+            if cartridge in known:
+                self.news[cartridge] += 1
+                if cartridge not in need.stops:
+                    need.stops[cartridge] = self.callers[cartridge][need] = None
+                    need.routes.setdefault(library_of(cartridge), deque()).append(cartridge)
+                self.wants_a_drive(need, cartridge)
+
+    def drop_stops(self, need: Need) -> None:
+        for cartridge in need.stops:
+            del self.callers[cartridge][need]
+        need.stops, need.routes = {}, {}
+
+    # Opening a task.
+
+    def open(self, need: Need, task: int, sponsor: Need, *, as_guest: bool = False) -> None:
+        """Book all inputs. The debts are owed to the task's campaign and to the sponsor."""
+        inputs, counted = need.queue.campaign.inputs(task), self._buffer.counted_at
+        new, weight = self.unbooked(inputs), self.weight(need, inputs)
+        for file in new:
+            self._book(file, sponsor, as_guest)
+        if need.linked:
+            need.mark_at[task], need.open_tasks = OPEN, need.open_tasks + 1
+            self._unpin(need, inputs)
+        if missing := [file for file in inputs if not counted[file]]:
+            if need.linked:
+                need.unready_bytes += weight
+                self.unready_bytes += weight
+            for file in missing:
+                self.owe(file, need, weight / len(missing))
+                if sponsor is not need:
+                    self.owe(file, sponsor, weight / len(missing))
+            self._note_fronts(need, task, missing)
+        self._open_the_booked(new, sponsor)
+
+    def pin(self, file: int, sponsor: Need, gain: float) -> None:
+        """Book a file for tasks that are not open."""
+        self._book(file, sponsor, as_guest=True)
+        self.owe(file, sponsor, gain)
+        self._open_the_booked([file], sponsor)
+
+    def _note_fronts(self, need: Need, task: int, debts: list[int]) -> None:
+        campaign, leads = need.queue.campaign, set(debts)
+        if need.linked and need.index:
+            first = campaign.tasks.offsets.item(task)
+            leads.intersection_update(need.index.leads_among(first, campaign.inputs(task)))
+        self.fronts |= leads
+        for file in debts if len(leads) < len(debts) else ():
+            self.news[self.owed_on[file]] += file not in leads
+
+    def _book(self, file: int, sponsor: Need, as_guest: bool) -> None:
+        size, cartridge = self._files.size.item(file), self._media.cartridge(file)
+        self.owed_on[file], self.debts[cartridge][file] = cartridge, []
+        self.owed_bytes += size
+        claimants = self.claimants(file)
+        if claimants.waiting:
+            if guard := self._line.guard:
+                guard.count(file, size)
+            if as_guest:
+                self.guests.add(file)
+            for need, count in claimants.waiting.items():
+                self._add_pin(need, file, count)
+        if sponsor.is_request and sponsor in claimants.owners:
+            self.lend(file, sponsor.party)
+
+    def lend(self, file: int, party: Party) -> None:
+        if file not in self.loans:
+            self.loans[file] = party
+            party.lent_bytes += self._files.size.item(file)
+
+    def end_loan(self, file: int) -> None:
+        if party := self.loans.pop(file, None):
+            party.lent_bytes -= self._files.size.item(file)
+
+    def _open_the_booked(self, files: list[int], sponsor: Need) -> None:
+        """Open the tasks for which one of these was the last input without room."""
+        for file in [file for file in files if file in self.pins]:
+            claimants = self._claimants[file]
+            readers = claimants.tasks
+            for need, tasks in claimants.wide:
+                readers = readers + [(need, task) for task in self._all_booked(need, tasks)]
+            for need, task in readers:
+                inputs = need.queue.campaign.inputs(task)
+                if need.mark_at[task] == WAITING and all(map(self.is_booked, reversed(inputs))):
+                    self.open(need, task, sponsor)
+
+    def _all_booked(self, need: Need, tasks: Ints) -> list[int]:
+        batch = need.queue.campaign.tasks
+        counts = batch.offsets[tasks + 1] - batch.offsets[tasks]
+        inputs = batch.inputs_of(tasks)
+        booked = self._buffer.counted[inputs] | np.isin(inputs, self._debt_files())
+        return list(tasks[np.logical_and.reduceat(booked, np.cumsum(counts) - counts)].tolist())
+
+    def _debt_files(self) -> Ints:
+        return np.fromiter(self.owed_on, np.int32, len(self.owed_on))
+
+    # Pins.
+
+    def _add_pin(self, need: Need, file: int, readers: int) -> None:
+        size = self._files.size.item(file)
+        if file not in self.pins:
+            self.pins[file] = []
+            self.pinned_bytes += size
+            self.old_pins.append((self._context.now, file))
+        self.pins[file].append(need)
+        need.pins[file] = readers
+        need.pinned_bytes += size * (file not in self.guests)
+
+    def _unpin(self, need: Need, files: Iterable[int]) -> None:
+        """One unopened reader of each of these files is so no more."""
+        pins = need.pins
+        for file in files:
+            if (readers := pins.get(file, 0)) > 1:
+                pins[file] = readers - 1
+            elif readers:
+                self._drop_pin(need, file)
+
+    def _drop_pin(self, need: Need, file: int) -> None:
+        size = self._files.size.item(file)
+        del need.pins[file]
+        need.pinned_bytes -= size * (file not in self.guests)
+        self.pins[file].remove(need)
+        if not self.pins[file]:
+            del self.pins[file]
+            self.pinned_bytes -= size
+            self.guests.discard(file)
+
+    def _unbook(self, file: int) -> None:
+        for need in list(self.pins.get(file, ())):
+            self._drop_pin(need, file)
+        self._claimants.pop(file, None)
+        self.end_loan(file)
+
+    # Debts and orders.
+
+    def owe(self, file: int, need: Need, gain: float) -> None:
+        files = need.owed.setdefault(cartridge := self.owed_on[file], {})
+        if file not in files:
+            self.debts[cartridge][file].append(need)
+        files[file] = files.get(file, 0) + gain
+        self.wants_a_drive(need, cartridge)
+
+    def _settle(self, file: int) -> None:
+        cartridge = self.owed_on.pop(file)
+        self.owed_bytes -= self._files.size.item(file)
+        self.fronts.discard(file)
+        for need in self.debts[cartridge].pop(file):
+            del need.owed[cartridge][file]
+            if not need.owed[cartridge]:
+                del need.owed[cartridge]
+
+    def forgive(self, file: int) -> None:
+        """Drop a debt that no open task needs."""
+        self._settle(file)
+        self._unbook(file)
+
+    def ordered(self, file: int, size: int) -> None:
+        if file in self.owed_on:
+            self._settle(file)
+        self.on_order[file] = owners = self.claimants(file).owners
+        for need in owners:
+            need.ordered_bytes += size + 1
+            need.refusal = None
+            if not need.linked:
+                need.unready_bytes += size
+                self.unready_bytes += size
+
+    def arrived(self, copies: Iterable[Copy]) -> None:
+        """These reads are over, one way or another."""
+        on_order = self.on_order
+        for copy in copies:
+            for need in on_order.pop(copy.file, ()):
+                need.ordered_bytes -= copy.size + 1
+
+    # What happens elsewhere.
+
+    def committed(self, need: Need, task: int) -> None:
+        if task < len(need.mark_at) and (mark := need.mark_at[task]):
+            need.mark_at[task] = OUT
+            if mark == OPEN:
+                need.open_tasks -= 1
+            else:
+                self._unpin(need, need.queue.campaign.inputs(task))
+
+    def released(self, files: Iterable[int]) -> None:
+        for file in files if self.loans or self.owed_on else ():
+            if file in self.owed_on:
+                self.forgive(file)
+            elif file in self.loans:
+                self.end_loan(file)
+
+    def forget_unclaimed(self) -> None:
+        claims = self._files.claims_at
+        self.released([file for file in (*self.owed_on, *self.loans) if not claims[file]])
+
+    def lost(self, files: Ints) -> list[Need]:
+        """These files have left the buffer. Return the campaigns that need a `recount`."""
+        files = distinct(files[(files >= 0) & (files < len(self._files))])
+        files, unsure = files[~self._buffer.counted[files]], list[Need]()
+        is_few, readers = len(files) <= MAX_OWED_AGAIN, self._queues.readers
+        for file in files.tolist() if self.pins or self.loans else ():
+            if file not in self.owed_on:
+                self._unbook(file)
+        for campaign, its, tasks in readers.of(files) if readers else ():
+            if not (need := self.needs.get(campaign)):
+                continue
+            if not need.linked:
+                its = its[need.queue.campaign.state[tasks] == 0]
+                self.add_stops(need, distinct(self._media.cartridges(its)).tolist())
+                continue
+            known = tasks < len(need.marks)
+            is_open = need.marks[tasks[known]] == OPEN
+            its, tasks = its[known][is_open], tasks[known][is_open]
+            if is_few and len(tasks) <= MAX_OWED_AGAIN:
+                self._owe_again(need, its, tasks)
+            else:
+                self.close(need, tasks)
+                unsure.append(need)
+        return unsure
+
+    def _owe_again(self, need: Need, files: Ints, tasks: Ints) -> None:
+        for file, task in zip(files.tolist(), tasks.tolist(), strict=True):
+            if file not in self.owed_on:
+                self._book(file, need, as_guest=False)
+            self.owe(file, need, self.weight(need, need.queue.campaign.inputs(task)))
+            self._note_fronts(need, task, [file])
+
+    def turned_up(self, files: Ints) -> list[Need]:
+        """These files are in the buffer unasked. Return the campaigns that need a `recount`."""
+        files = files[self._buffer.counted[files]]
+        for file in np.intersect1d(files, self._debt_files()).tolist() if self.owed_on else ():
+            self._settle(file)
+        readers = self._queues.readers
+        found = readers.of(distinct(files), 1) if readers and self.linked else ()
+        return [it for c, _, _ in found if (it := self.needs.get(c)) and it.linked]
+
+    def close(self, need: Need, tasks: Ints) -> None:
+        """Make these open tasks unopened again. Call `recount` next."""
+        need.marks[tasks] = WAITING
+        if need.order:
+            need.order.at = need.order.passed = 0
+        self.add_stops(need, need.index.leads.bytes if need.index else ())
+
+    def drop_debts(self, files: Iterable[int]) -> list[Need]:
+        """Forgive these debts, and close their tasks. Return the campaigns to `recount`."""
+        files, readers, found = list(files), self._queues.readers, list[Need]()
+        for file in files:
+            self.forgive(file)
+        for campaign, _, tasks in readers.of(np.array(files, np.int32)) if readers else ():
+            need = self.needs.get(campaign)
+            if need and need.linked and len(tasks := _marked(need, tasks, OPEN)):
+                self.close(need, tasks)
+                found.append(need)
+        return found
+
+    def remove(self, need: Need) -> None:
+        need.is_live = False
+        del self.needs[need.queue.id]
+        self.linked.pop(need, None)
+        self.drop_stops(need)
+        for file in list(need.pins):
+            self._drop_pin(need, file)
+        owed, need.owed = need.owed, {}
+        for cartridge, files in owed.items():
+            for file in files:
+                self.debts[cartridge][file].remove(need)
+                if not self.debts[cartridge][file]:
+                    self.forgive(file)
+        self._claimants.clear()
+
+    def recount(self, need: Need) -> None:
+        """Bring a linked campaign's marks and pins into line with its tasks and the buffer."""
+        campaign, need.linked, self.linked[need] = need.queue.campaign, True, None
+        need.marks = marks = extended(need.marks, campaign.tasks.count)
+        need.mark_at = marks.data
+        np.maximum(marks, WAITING, out=marks)
+        marks *= campaign.state == 0
+        self._claimants.clear()
+        files, tasks = self.booked_inputs(need)
+        waits = marks[tasks] == WAITING
+        pins, counts = np.unique(files[waits], return_counts=True)
+        new = dict(zip(pins.tolist(), counts.tolist(), strict=True))
+        for file in need.pins.keys() - new.keys():
+            self._drop_pin(need, file)
+        for file, count in new.items():
+            if file in need.pins:
+                need.pins[file] = count
+            else:
+                self._add_pin(need, file, count)
+        need.open_tasks = int(np.count_nonzero(marks == OPEN))
+        tasks, counts = np.unique(tasks[waits], return_counts=True)
+        offsets = campaign.tasks.offsets
+        for task in tasks[counts == offsets[tasks + 1] - offsets[tasks]].tolist():
+            self.open(need, task, need)
+
+    def booked_inputs(self, need: Need) -> tuple[Ints, Ints]:
+        """Return each booked file that the campaign lists, once for each task, and those tasks."""
+        batch, readers = need.queue.campaign.tasks, self._queues.readers
+        if len(batch.inputs) <= 4 * len(self._buffer.by_file) + len(self.owed_on):
+            booked = self._buffer.counted[batch.inputs]
+            if self.owed_on:
+                booked |= np.isin(batch.inputs, self._debt_files())
+            return batch.inputs[booked], batch.tasks_at(booked)
+        files = np.r_[self._buffer.files(), self._debt_files()]
+        found = (it[1:] for it in (readers.of(files) if readers else ()) if it[0] == need.queue.id)
+        return next(found, (NO_FILES, NO_FILES))
+
+
+def _marked(need: Need, tasks: Ints, mark: int) -> Ints:
+    tasks = tasks[tasks < len(need.marks)]
+    return np.asarray(tasks[need.marks[tasks] == mark])

@@ -1,0 +1,57 @@
+"""The order in which the linked tasks are known to fit, and the room that is promised after it."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from carousel.core.plan.demand import Ints, run_starts, sorting_order
+from carousel.core.plan.joins import Joins
+from carousel.core.plan.layout import Layout
+from carousel.core.plan.proof import Proof
+from carousel.core.recall.steering.needs import Need, Order
+
+
+@dataclass(frozen=True, slots=True)
+class Line:
+    width_bytes: int = 0  # the most that it needs on disk
+    orders: dict[int, tuple[Ints, Ints]] = field(default_factory=dict)  # by campaign: tasks, turns
+    rank: dict[int, int] = field(default_factory=dict)  # the cartridges, in the order to read them
+
+    def order_of(self, need: Need) -> Order:
+        if its := self.orders.get(need.queue.id):
+            return Order(*its)
+        return Order(np.arange(len(need.marks), dtype=np.int32), None)
+
+
+def draw(plan: Proof) -> Line:
+    """Make the line of a plan. This is slow and pure."""
+    if not plan.has_joins:
+        return Line()
+    joins, cartridges = Joins(plan.demand), plan.demand.cartridges
+    layout = Layout(
+        joins.counts, joins.inputs, joins.size, joins.cartridge, joins.on_disk, cartridges
+    )
+    led = np.flatnonzero(np.bincount(joins.cartridge[joins.inputs[layout.leads]]))
+    rank = {it: n for n, it in enumerate(led[np.argsort(layout.rank[led])].tolist())}
+    if not (fallback := plan.fallback):
+        return Line(rank=rank)
+    turns = sorting_order(fallback.campaign).astype(np.int32)
+    parts = np.split(turns, run_starts(fallback.campaign[turns])[1:])
+    orders = {fallback.campaign.item(its[0]): (fallback.task[its], its) for its in parts}
+    return Line(fallback.need_bytes - fallback.promised_bytes, orders, rank)
+
+
+def first_of(need: Need) -> tuple[float, int] | None:
+    """Return the turn of the campaign's first unopened task in the line, and that task."""
+    return need.order.first(need.marks) if need.order else None
+
+
+def head_of(needs: Iterable[Need]) -> tuple[Need, int] | None:
+    """Return the first unopened task of these campaigns."""
+    least, head = math.inf, None
+    for need in needs:
+        if (first := first_of(need)) and (head is None or first[0] < least):
+            least, head = first[0], (need, first[1])
+    return head

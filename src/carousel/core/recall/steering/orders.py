@@ -1,0 +1,97 @@
+"""Turns booked files into reads, a little before the drive gets to them."""
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.context import Context
+from carousel.core.recall import mount_rule
+from carousel.core.recall.guarded import Guarded
+from carousel.core.recall.media import Media
+from carousel.core.recall.orders import (
+    AHEAD_FRACTION,
+    MAX_READS_AHEAD,
+    MAX_READS_ORDERED,
+    RETRY_FRACTION,
+    short_order_bytes,
+)
+from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.scale import Scale
+from carousel.core.recall.visits import FEW_READS, Visit, Visits
+from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.tape import Read
+
+START_FRACTION = 1 / 4  # of the cap: the most that all drives' least orders take
+
+
+class Orders:
+    def __init__(
+        self,
+        context: Context,
+        parts: tuple[Buffer, TaskQueues, Visits, Media],
+        books: Books,
+        guarded: Guarded,
+        scale: Scale,
+    ) -> None:
+        self._files, self._books, self._guarded = context.catalog.files, books, guarded
+        (self._buffer, self._queues, self._visits, self._media), self._scale = parts, scale
+        self.gapless: int | None = None  # a file for which there was room, but on no one node
+        self.allowance = 0  # files that may yet be ordered in this step
+        self._ahead_bytes = self._start_bytes = 0.0  # for the visit in hand
+
+    def begin_step(self) -> None:
+        self.allowance = MAX_READS_ORDERED
+
+    def size_up(self, visit: Visit, *, short: bool) -> None:
+        """Set how much the visit keeps on order. That is `short` if it may soon be taken back."""
+        scale, timing = self._scale, visit.library.timing or self._scale.timing
+        self._start_bytes = START_FRACTION * scale.cap_bytes / scale.drives
+        least_bytes = max(short_order_bytes(timing), mount_rule.least_order_bytes(timing))
+        self._ahead_bytes = least_bytes = min(least_bytes, self._start_bytes)
+        if timing.mount_rule or (visit.mounted and not short):
+            ahead_bytes = AHEAD_FRACTION * self._books.free_bytes / scale.drives
+            self._ahead_bytes = max(ahead_bytes, least_bytes)
+        visit.want_more(max(self._ahead_bytes * 2 / 3, mount_rule.least_order_bytes(timing)))
+
+    def has_enough(self, visit: Visit) -> bool:
+        reads = len(visit.pending)
+        if not self.allowance or reads >= MAX_READS_AHEAD:
+            return True
+        if visit.pending_bytes >= self._start_bytes:
+            return reads > visit.mounted
+        return reads >= FEW_READS and visit.pending_bytes >= self._ahead_bytes
+
+    def is_wanted(self, file: int, cartridge: int) -> bool:
+        """Return whether a debt is still for an open task, and still to be read from there."""
+        doubtful = self._queues.troubled and not self._queues.wanted(file)
+        is_claimed = self._files.claims_at[file] and not doubtful
+        return bool(is_claimed) and self._media.may_read(file, cartridge)
+
+    def order(self, visit: Visit, file: int, reads: list[Read]) -> bool:
+        """Set room aside and add the read to `reads`. False if the nodes or the guard lack room."""
+        guard, files, size = self._guarded.guard, self._files, self._files.size.item(file)
+        if guard and not guard.grant(file, size):
+            return False
+        if self._guarded.frozen and self._guarded.is_frozen(file):
+            return False
+        if (copy := self._buffer.reserve(file, size)) is None:
+            self.gapless = file if size <= self._buffer.free_bytes else self.gapless
+            return False
+        if file == self.gapless:
+            self.gapless = None
+        if guard:
+            guard.count(file, size)
+        self._books.ordered(file, size)
+        self._visits.expect(copy, visit)
+        visit.last_file, self.allowance = file, self.allowance - 1
+        adler32, floor = files.adler32.item(file), files.floor.item(file)
+        reads.append(Read(copy.id, file, size, adler32, copy.store.name, "", floor))
+        return True
+
+    def order_failing(self, visit: Visit, files: list[int]) -> list[Read]:
+        """Order a try of the first of these files, past all limits but the guard's."""
+        reads, most_bytes = list[Read](), RETRY_FRACTION * self._buffer.free_bytes
+        for file in files:
+            is_much = visit.pending_bytes + self._files.size.item(file) > most_bytes
+            if not self.allowance or (reads and is_much):
+                break
+            if self._files.claims_at[file] and not self._buffer.counted_at[file]:
+                self.order(visit, file, reads)
+        return reads

@@ -1,0 +1,237 @@
+"""Which files a drive reads from its cartridge, and in which order."""
+
+from collections import deque
+from dataclasses import dataclass, field
+from itertools import islice
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.context import Context
+from carousel.core.plan.demand import Ints, distinct
+from carousel.core.recall.media import Media
+from carousel.core.recall.report import Cause
+from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.needs import WAITING, Need, Party, Refusal
+from carousel.core.recall.steering.room import Room, Welcome
+from carousel.core.recall.steering.scale import Scale
+from carousel.core.recall.steering.turns import Turns
+from carousel.protocol.read_order import read_order
+
+ERRAND = 4  # mounts: a quick campaign's stop that reads for less time is opened at once
+RUN = 32  # mounts: a new sweep needs room to read for so long
+HOLD = 16  # a mount is worth this many times its part of the drives' time, in time of the buffer
+MAX_CARRIED = 64  # campaigns whose tasks one sweep opens
+MAX_EARLY = 2**12  # files that one mount books in passing
+LOOKED_UP = 16, 512  # files whose readers a sweep looks up at a time: at first, and at most
+PASSABLE = Cause.SHARER, Cause.LIBRARY  # a sweep leaves such a task out, and goes on
+
+
+@dataclass(eq=False, slots=True)
+class Turn:
+    """One campaign's use of a cartridge. A sweep opens tasks, and an errand only reads debts."""
+
+    cartridge: int
+    owner: Need
+    is_sweep: bool
+    start: int = 0  # the position from which the sweep goes on
+    wraps: bool = False  # the sweep goes on from the cartridge's start when it reaches the end
+    party: Party | None = None  # that is charged for it
+    is_quick: bool = False  # it counts among that party's quick drives
+    blocked: bool = False  # it has stopped for lack of room
+    is_through: bool = False  # the sweep has reached the cartridge's end
+    carries: dict[Need, bool] = field(default_factory=dict)  # whose tasks it opens
+    welcome: Welcome = field(default_factory=dict)
+    skipped: set[int] = field(default_factory=set)  # debts that it may not order
+    # The sweep's files from `start` on. The row of a debt has no campaign.
+    rows: tuple[Ints, Ints, Ints, Ints] | None = None  # positions, files, campaigns and tasks
+    campaigns: list[Need | None] = field(default_factory=list)
+    cursor: int = 0
+    looked_up: int = 0
+    news: int = -1  # the cartridge's, when the rows were made
+    debts: deque[int] = field(default_factory=deque)  # the owner's, in the order to read them
+
+
+class Reading:
+    def __init__(
+        self,
+        context: Context,
+        parts: tuple[Buffer, Media],
+        rules: tuple[Books, Room, Turns],
+        scale: Scale,
+    ) -> None:
+        self._files, self._scale = context.catalog.files, scale
+        (self._buffer, self._media), (self._books, self._room, self._turns) = parts, rules
+        self._frontier = 0.0  # the mean rank of the last few sweeps
+
+    def free_for(self, need: Need) -> float:
+        """Return the room for the campaign's sweeps, which open its riders' tasks too."""
+        riders = (it for it in need.riders if it.is_live and it.unready_bytes > it.backlog_bytes)
+        return min(map(self._room.room_for, (need, *riders)))
+
+    def may_sweep(self, need: Need) -> bool:
+        scale = self._scale
+        run_bytes = min(RUN * scale.toll_bytes, scale.cap_bytes / 4 / scale.drives)
+        needs_run = need.backlog_bytes or (need.has_opened and not need.is_request)
+        free_bytes = self.free_for(need) - (min(run_bytes, need.unread_bytes) if needs_run else 0)
+        return not need.parked and free_bytes > 0 and not self._room.is_full(need, 1 / 2)
+
+    def next_file(self, turn: Turn, head: int) -> int | None:
+        """Return the sweep's next file, or else the owner's next debt."""
+        if turn.is_sweep and (file := self._sweep(turn)) is not None:
+            return file
+        owed = turn.owner.owed.get(turn.cartridge, {})
+        while turn.debts and (turn.debts[0] not in owed or turn.debts[0] in turn.skipped):
+            turn.debts.popleft()
+        if not turn.debts and (files := [file for file in owed if file not in turn.skipped]):
+            turn.debts += self.in_order(np.array(files, np.int32), turn.cartridge, head).tolist()
+        if turn.debts:
+            return turn.debts[0]
+        if turn.wraps and not turn.blocked and self.may_sweep(turn.owner):
+            turn.start, turn.wraps, turn.rows = 0, False, None
+            return self._sweep(turn)
+        return None
+
+    def in_order(self, files: Ints, cartridge: int, head: int) -> Ints:
+        if len(files) < 2:
+            return files
+        timing = self._media.libraries.of(cartridge).timing or self._scale.timing
+        positions = self._media.positions(files, cartridge)
+        return files[read_order(timing, positions, self._files.size[files], head)]
+
+    def carries(self, turn: Turn, need: Need) -> bool:
+        if (known := turn.carries.get(need)) is None:
+            known = need is turn.owner or not self._turns.passes_over(turn.owner, need)
+            turn.carries[need] = known
+        return known
+
+    def _lay_out(self, turn: Turn) -> tuple[Ints, Ints, Ints, Ints]:
+        books, cartridge = self._books, turn.cartridge
+        callers = (it for it in books.callers[cartridge] if it is not turn.owner)
+        carried = (it for it in islice(callers, MAX_CARRIED**2) if self.carries(turn, it))
+        debts = np.fromiter(books.debts[cartridge], np.int32)
+        turn.campaigns, parts = [None], [(debts, debts)]
+        for need in (turn.owner, *islice(carried, MAX_CARRIED)):
+            if found := books.waiting_at(need, cartridge):
+                turn.campaigns.append(need)
+                parts.append(found)
+        files, tasks = map(np.concatenate, zip(*parts, strict=True))
+        numbers = np.arange(len(parts)).repeat([len(its) for its, _ in parts])
+        positions = self._media.positions(files, cartridge)
+        rows = np.flatnonzero(positions >= turn.start)
+        rows = rows[np.lexsort((files[rows], positions[rows]))]
+        timing = self._media.libraries.of(cartridge).timing
+        if timing and timing.serpentine and not any(it and it.linked for it in turn.campaigns):
+            firsts = np.flatnonzero(np.diff(files[rows], prepend=-1))
+            its = rows[firsts]
+            turns = np.argsort(read_order(timing, positions[its], self._files.size[files[its]]))
+            rows = rows[np.argsort(turns.repeat(np.diff(firsts, append=len(rows))), kind="stable")]
+        # The least position that is still to come, from which an interrupted sweep goes on.
+        starts = np.minimum.accumulate(positions[rows][::-1])[::-1].copy()
+        turn.cursor, turn.looked_up, turn.news = 0, 0, books.news[cartridge]
+        return starts, files[rows], numbers[rows], tasks[rows]
+
+    def begin_tranche(self, turn: Turn) -> None:
+        turn.looked_up = 0
+        turn.skipped.clear()
+        if turn.news != self._books.news[turn.cartridge]:
+            turn.rows = None
+
+    def _sweep(self, turn: Turn) -> int | None:
+        """Open tasks from the cursor on, up to a file that is owed or to an obstacle."""
+        turn.rows = turn.rows or self._lay_out(turn)
+        (starts, files, *_), debts = turn.rows, self._books.debts[turn.cartridge]
+        file_at, count, turn.blocked = files.data, len(files), False
+        while (row := turn.cursor) < count:
+            if row >= turn.looked_up:
+                turn.looked_up = row + LOOKED_UP[bool(turn.looked_up) and count > LOOKED_UP[1] * 4]
+                self._books.look_up(list(dict.fromkeys(file_at[row : turn.looked_up])))
+            file, end, turn.start = file_at[row], row + 1, starts.item(row)
+            while end < count and file_at[end] == file:
+                end += 1
+            stopped = self._open_at(turn, file, row, end)
+            is_due = file in debts and file not in turn.skipped
+            if is_due and any([self.carries(turn, need) for need in debts[file]]):
+                turn.cursor, turn.is_through = row if stopped else end, False
+                return file
+            if stopped:
+                turn.blocked, turn.is_through = stopped.cause is Cause.ROOM, False
+                turn.owner.refusal = stopped
+                return None
+            turn.cursor = end
+        turn.is_through = True
+        return None
+
+    def _open_at(self, turn: Turn, file: int, first: int, end: int) -> Refusal | None:
+        """Open the tasks of these rows, which one file leads. Return what ends the sweep."""
+        room, owner, stopped = self._room, turn.owner, None
+        _, _, numbers, tasks = turn.rows or ()
+        for row in range(first, end):
+            need, task = turn.campaigns[numbers.item(row)], tasks.item(row)
+            if not (need and self.waits(need, task, file)):
+                continue
+            if need is not owner:
+                if need not in turn.welcome:
+                    turn.welcome[need] = not room.is_backed_up(need, 1 / 2)
+                    if need.linked and not (need.is_request or self._turns.is_quick(owner)):
+                        owner.riders[need] = None
+                if not turn.welcome[need]:
+                    continue
+            found = room.try_open(need, task, owner, turn.welcome)
+            if found and need is not owner and room.is_backed_up(need, 1):
+                turn.welcome[need] = False
+            elif found and found.cause is Cause.ROOM:
+                stopped = found
+            elif found and need is owner:
+                owner.refusal = found
+                stopped = stopped if found.cause in PASSABLE else found
+        return stopped
+
+    def waits(self, need: Need, task: int, file: int) -> bool:
+        """Return whether the task, which this file leads, is unopened."""
+        if not need.is_live:
+            return False
+        if need.linked:
+            return need.mark_at[task] == WAITING
+        return not (need.queue.campaign.state_at[task] or self._books.is_booked(file))
+
+    # Inputs that do not lead.
+
+    def read_early(self, turn: Turn) -> None:
+        """Book minor inputs, soonest needed first, until holding them costs as much as a mount."""
+        owner, scale, rank = turn.owner, self._scale, self._room.line.rank
+        if self._turns.is_quick(owner) or not rank:
+            return
+        if turn.is_sweep and turn.cartridge in rank:
+            self._frontier += (rank[turn.cartridge] - self._frontier) / 4
+        gaps: dict[int, float] = {}
+        for need in self._room.productions:
+            index = need.index
+            if index and index.minors and index.home is not None and self.carries(turn, need):
+                files, tasks = index.minors.at(turn.cartridge)
+                wanted = (need.marks[tasks] == WAITING) & ~self._buffer.counted[files]
+                pairs = distinct(files[wanted].astype(np.int64) << 32 | index.home[tasks[wanted]])
+                for pair in pairs[: 4 * MAX_EARLY].tolist():
+                    gap = abs(rank.get(pair & 0xFFFFFFFF, 0) - self._frontier)
+                    gaps[pair >> 32] = min(gap, gaps.get(pair >> 32, gap))
+        price = HOLD * scale.cap_bytes * scale.toll_s / scale.drives
+        mean_bytes = self._files.total_bytes / len(self._files.cartridge_names)
+        rank_s = mean_bytes / scale.bytes_per_s / scale.drives  # to move on by one rank
+        for file in sorted(self._books.unbooked(gaps), key=gaps.__getitem__)[:MAX_EARLY]:
+            price -= self._files.size.item(file) * gaps[file] * rank_s
+            if price < 0:
+                return
+            self._room.pin(file, owner, 0)
+
+    def look_ahead(self, need: Need, cartridge: int) -> None:
+        """Book the long minor inputs that the tasks on a cartridge further on will need."""
+        index, scale = need.index, self._scale
+        if not (index and index.minors) or self._turns.is_quick(need):
+            return
+        if found := self._books.waiting_at(need, cartridge):
+            campaign, task = need.queue.campaign, found[1].item(len(found[1]) // 2)
+            inputs = campaign.inputs(task)
+            leads = index.leads_among(campaign.tasks.offsets.item(task), inputs)
+            for file in inputs:
+                if self._files.size.item(file) > ERRAND * scale.toll_bytes and file not in leads:
+                    self._room.pin(file, need, scale.cap_bytes)

@@ -1,0 +1,443 @@
+"""Whether a task may open. The *usable* room is the cap, less pins and backlogs."""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.context import Context
+from carousel.core.plan.demand import distinct
+from carousel.core.recall.guarded import Guarded
+from carousel.core.recall.media import Media
+from carousel.core.recall.report import Cause
+from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.line import Line, first_of, head_of
+from carousel.core.recall.steering.needs import WAITING, Account, Need, Refusal
+from carousel.core.recall.steering.scale import Scale
+from carousel.core.tasks.attempts import NOT_STARTED
+from carousel.core.tasks.queues import MAX_READY, TaskQueues
+
+REQUEST = 1 / 3  # of the cap: a campaign with less input is a request; with twice, if it is raised
+BACKLOG = 1 / 3  # of the working room: what one account may have waiting for slots
+START = 1 / 2  # of that, before the account has committed anything
+STALLED = 1 / 4  # of that, for which a stalled campaign's own tasks are opened
+GREED = 16  # times the free room: the most that a production may have open
+CAUTION = 4  # bytes to commit, for each in the others' stuck backlogs, to earn the free room once
+KEEP, SLOWER = 3 / 16, 4  # of the cap: kept from productions whose tasks run so many times longer
+MEMORY_DAYS = 7  # a site has requests for so long after the last one
+WINDOW = 0.55  # of the usable room: a production's open tasks, on a site that has requests
+FEED = 1 / 8  # of the cap: what may be open there beyond the running tasks in any case
+PINS = 1 / 3  # of the usable room: the pins that a production may make beyond the line's width
+AHEAD_PART = 3 / 4  # of what the width leaves: pins out of turn. The rest is for newcomers
+NARROW = 1 / 4  # of the cap: a line that needs less leaves the sweeps free to go their own way
+IDLE = 3 / 4  # of the cap: no exception takes pins and backlogs past this
+EARLY, EARLY_ALONE = 1 / 16, 0.4  # of the cap: the limit of pins for early reads; without requests
+# Of the cap: how far pins and backlogs may grow by the files that are shared with...
+FITS = 3 / 4  # a production,
+CEILING = 0.92  # a request,
+TOP = 0.98  # and a request of a higher priority
+PINNED = 1 / 2  # of the cap: how far all but the last may take the pins,
+PINNED_ROOMY, ROOMY = 2 / 3, 1 / 5  # and how far while so much of the cap is free
+LEAST_SHARE, EXCESS = 1 / 16, 4  # what a party's requests hold beyond its share counts this often
+FEW_READERS = 16  # of a pin, whose other inputs are looked at
+SAMPLED_TASKS, DRIFT = 512, 1 / 16  # a sample stands until so much of the unread bytes has gone
+MAX_FOLLOWED = 256  # tasks that are opened at a time in the line's order
+
+Welcome = dict[Need, bool]  # whose backlogs a visit may add to
+
+
+class Room:
+    def __init__(
+        self,
+        context: Context,
+        parts: tuple[Buffer, TaskQueues, Media],
+        books: Books,
+        guarded: Guarded,
+        scale: Scale,
+    ) -> None:
+        self._context, self._files, self._books = context, context.catalog.files, books
+        self._buffer, self._queues, self._media = parts
+        self._guarded, self._scale = guarded, scale
+        self.line = Line()
+        self.productions: dict[Need, None] = {}
+        self.accounts: dict[tuple[object, ...], Account] = {}  # of requests
+        self.backlog_bytes = 0.0
+        self.asked_at = -math.inf  # when the last request came
+        self.epoch = 0  # rises when a production comes or goes
+        self.closed: frozenset[int] = frozenset()  # cartridges that cannot be read
+        self.free_bytes = 0  # as of `begin_step`, less what has been booked since
+        self.busy: dict[Need, None] = {}  # those that hold room, or did at the last survey
+        self._largest_bytes = 0  # of the nodes' shares
+        self._quickest: Need | None = None  # the healthy production with the shortest tasks
+        self._stuck_bytes = 0.0  # the productions' backlogs, less what their running tasks hold
+        self._starved: tuple[Need, int, float] | None = None  # who, for what room, and when
+        self._head: tuple[Need, int] | None = None
+        self._surveyed_at = -math.inf
+
+    # How things stand.
+
+    def has_requests(self) -> bool:
+        return self._context.now < self.asked_at + MEMORY_DAYS * self._scale.day_s
+
+    def usable_bytes(self) -> float:
+        return self._scale.cap_bytes - self._books.pinned_bytes - self.backlog_bytes
+
+    def begin_step(self) -> None:
+        """Count what the campaigns hold. A crowd of them is counted less often."""
+        books, now, running = self._books, self._context.now, self._queues.running
+        self.free_bytes, self._largest_bytes = books.free_bytes, max(self._buffer.shares, default=0)
+        crowd = (len(running) + len(self.busy)) // 128
+        if now < self._surveyed_at + crowd * self._context.durations.crowd_look_s:
+            return
+        self._surveyed_at, needs = now, books.needs
+        seen = self.busy | dict.fromkeys(needs[it] for it in running if it in needs)
+        for need in seen:
+            need.account.backlog_bytes = 0
+        self.busy = {need: None for need in seen if need.is_live and self._weigh(need)}
+        self.backlog_bytes = sum([need.backlog_bytes for need in self.busy])
+        books.unready_bytes = sum([need.unready_bytes for need in self.busy])
+
+    def _weigh(self, need: Need) -> bool:
+        queue, task_bytes = need.queue, need.queue.task_bytes
+        unlisted = sum(map(len, queue.bulk))
+        need.backlog_bytes = queue.pinned_bytes + unlisted * task_bytes + need.parent_bytes
+        need.working_bytes = queue.running_bytes
+        if not (need.ordered_bytes or need.owed):
+            need.unready_bytes = 0
+        elif need.linked:
+            ready = len(queue.runs) + queue.ready_tasks() + len(queue.resting)
+            need.unready_bytes = max((need.open_tasks - ready) * task_bytes - need.parent_bytes, 0)
+        else:
+            need.unready_bytes = need.ordered_bytes
+        if need.is_request:
+            need.account = self.account_of(need)
+        need.account.backlog_bytes += need.backlog_bytes
+        self.credit(need)
+        return need.opened_bytes > 0 or bool(need.owed)
+
+    def credit(self, need: Need) -> None:
+        queue = need.queue
+        committed_bytes = queue.campaign.facts.committed_input_bytes * queue.distinct
+        need.account.committed_bytes += max(committed_bytes - need.counted_bytes, 0)
+        need.counted_bytes = committed_bytes
+
+    def account_of(self, request: Need) -> Account:
+        """Requests that cannot run share an account, and leave their healthy kin alone."""
+        queue = request.queue
+        key = request.party, request.priority, queue.pools, queue.standing
+        return self.accounts.get(key) or self.accounts.setdefault(key, Account())
+
+    def tick(self) -> None:
+        for need in self.productions:
+            need.stuck_bytes = max(0, need.backlog_bytes - need.working_bytes)
+        self._stuck_bytes = sum([need.stuck_bytes for need in self.productions])
+        well = (it for it in self.productions if it.stops and not it.queue.stalled)
+        well = (it for it in well if not self.is_backed_up(it, 1 / 2))
+        self._quickest = min(well, key=self._run_s, default=None)
+        if self._starved and self._context.now - self._starved[2] > 2 * self._scale.tick_s:
+            self._starved = None
+
+    def _run_s(self, need: Need) -> float:
+        """Return how long the campaign's tasks run, as far as is known."""
+        queue = need.queue
+        if queue.times.samples or queue.campaign.facts.committed_seconds or not queue.runs:
+            return queue.times.mean_s or queue.mean_run_s() or 0
+        started = next(iter(queue.runs.values()))[0].started
+        return max(queue.times.mean_s, 0 if started == NOT_STARTED else self._context.now - started)
+
+    def shared_bytes(self, need: Need) -> float:
+        """Return about how much of what the campaign has yet to read others read too."""
+        unread_bytes, (epoch, then_bytes) = need.unread_bytes, need.sampled
+        if epoch != self.epoch or abs(unread_bytes - then_bytes) > DRIFT * then_bytes:
+            need.sampled = self.epoch, unread_bytes
+            self._sample(need)
+        return need.shared_part * unread_bytes
+
+    def _sample(self, need: Need) -> None:
+        campaign, readers = need.queue.campaign, self._queues.readers
+        step = need.queue.open_tasks // SAMPLED_TASKS | 1
+        files = campaign.tasks.inputs_of(np.flatnonzero(campaign.state[::step] == 0) * step)
+        files = distinct(files[~self._buffer.counted[files]])
+        files = files[:: len(files) // (4 * SAMPLED_TASKS) + 1]
+        owners, sizes = np.zeros(len(files)), self._files.size[files] + 1.0
+        for number, its, tasks in readers.of(files, FEW_READERS) if readers else ():
+            if other := self._books.needs.get(number):
+                owners[files.searchsorted(its[other.queue.campaign.state[tasks] == 0])] += 1
+        if len(files):
+            need.shared_part = float(sizes @ (owners > 1) / sizes.sum())
+            need.own_part = float(sizes @ (1 / np.maximum(owners, 1)) / sizes.sum())
+
+    # A campaign's own limits.
+
+    def room_for(self, need: Need) -> float:
+        """Return the bytes that the campaign could still book."""
+        free_bytes, guard = self.free_bytes, self._guarded.guard
+        if guard and need.linked and self.line.width_bytes < NARROW * self._scale.cap_bytes:
+            free_bytes = min(free_bytes, guard.headroom_bytes(free_bytes / 2))
+        room = free_bytes if need.is_request else self._window_left(need, free_bytes)
+        if need.account.backlog_bytes:
+            limit = self._backlog_limit(need) * (STALLED if need.queue.stalled else 1)
+            room = min(room, limit - need.account.backlog_bytes)
+        return max(room, 0)
+
+    def _window_left(self, need: Need, free: float) -> float:
+        opened, cap, quickest = need.opened_bytes, self._scale.cap_bytes, self._quickest
+        if quickest and self._run_s(need) > SLOWER * self._run_s(quickest):
+            free -= max(0, KEEP * cap - quickest.opened_bytes - quickest.pinned_bytes)
+        stuck = max(0, self._stuck_bytes - need.stuck_bytes)
+        earned = min((max(free, 0) / 2 + need.counted_bytes) / (CAUTION * stuck + 1), GREED)
+        times = min(GREED, max(earned, earned**3))
+        left = (times * free - opened) / (1 + times)
+        if not self.has_requests():
+            return left
+        window = WINDOW * (self.usable_bytes() + need.backlog_bytes)
+        return min(left, max(window, need.working_bytes + FEED * cap) - opened)
+
+    def _backlog_limit(self, need: Need) -> float:
+        room = min(self.free_bytes + self._books.unready_bytes, self.usable_bytes())
+        earned = min(1, START + need.account.committed_bytes / self._scale.cap_bytes)
+        return BACKLOG * earned * max(room, 0)
+
+    def is_backed_up(self, need: Need, part: float) -> bool:
+        backlog_bytes = need.account.backlog_bytes
+        return backlog_bytes > 0 and (
+            backlog_bytes > part * self._backlog_limit(need) or need.queue.listed > MAX_READY
+        )
+
+    def is_full(self, need: Need, part: float) -> bool:
+        if not (need.is_request or need.backlog_bytes or need.has_opened):
+            return False
+        return not self.room_for(need) or self.is_backed_up(need, part)
+
+    def is_clogged(self, need: Need) -> bool:
+        return need.pinned_bytes > self.line.width_bytes + PINS * self.usable_bytes()
+
+    def may_pin(self, file: int) -> bool:
+        """Return whether a drive may read the file in passing, for tasks that are not open."""
+        size, cap, pinned = self._files.size.item(file), self._scale.cap_bytes, self._books.pinned_bytes
+        return (
+            pinned + size <= (EARLY if self.has_requests() else EARLY_ALONE) * cap
+            and self._ahead_bytes() + self.line.width_bytes + size <= IDLE * cap
+            and self.free_bytes - size >= (1 - CEILING) * cap
+            and not self._is_closed([file])
+            and self._is_granted([file])
+        )
+
+    def pin(self, file: int, sponsor: Need, gain: float) -> None:
+        if not self._books.is_booked(file) and self.may_pin(file):
+            self.free_bytes -= self._files.size.item(file)
+            self._books.pin(file, sponsor, gain)
+            self.busy[sponsor] = None
+
+    def _ahead_bytes(self) -> int:
+        """Return about what is pinned or promised out of turn."""
+        out_of_turn = max(self._books.pinned_bytes - self.line.width_bytes, 0)
+        return out_of_turn + self._guarded.promised_bytes
+
+    # What a campaign may leave on disk for others.
+
+    def fits(self, need: Need, other: Need) -> bool:
+        """Return whether all that one campaign could ever leave on disk for the other has room."""
+        if need is other:
+            return False
+        cap, pinned = self._scale.cap_bytes, self._books.pinned_bytes
+        left, ceiling = min(self.shared_bytes(need), self.shared_bytes(other)), FITS
+        if need.is_request and not need.queue.stalled:
+            share = max(need.party.share, LEAST_SHARE)
+            left += EXCESS * max(0, need.party.lent_bytes - share * cap)
+            outranks = (need.priority + need.pressed) > (other.priority + other.pressed)
+            ceiling = TOP if outranks else CEILING
+        most = PINNED_ROOMY if self.free_bytes > ROOMY * cap else PINNED
+        if ceiling < TOP and other.linked and pinned + left > most * cap:
+            return False
+        return pinned + self.backlog_bytes + left <= ceiling * cap
+
+    def _holds_up(self, other: Need, need: Need, welcome: Welcome) -> bool:
+        """Return whether the other's backlog keeps the files that both read on tape.
+
+        A visit that has left a campaign out goes on doing so.
+        """
+        part = 1 if other in welcome else 1 / 2
+        is_welcome = welcome.get(other, True) and not self.is_backed_up(other, part)
+        if other is need or (not is_welcome and self.fits(need, other)):
+            return False
+        welcome[other] = is_welcome
+        return not is_welcome
+
+    def find_sharer(self, need: Need, new: list[int], welcome: Welcome) -> Need | None:
+        """Return a backed-up campaign that reads one of the new files. For a production, also
+        return one that holds up another's task for which a new file would become a pin.
+        """
+        books, seen = self._books, {need}
+        claimants = list(map(books.claimants, new))
+        for its in claimants:
+            for other in its.owners:
+                if other not in seen and self._holds_up(other, need, welcome):
+                    return other
+                seen.add(other)
+        if len(seen) == 1 or not self.backlog_bytes or need.is_request:
+            return None
+        for its in (it for it in claimants if len(it.tasks) <= FEW_READERS and not it.wide):
+            for reader, task in its.tasks:
+                lacking = books.unbooked(reader.queue.campaign.inputs(task)) * (reader is not need)
+                for other in (o for f in lacking for o in books.claimants(f).owners):
+                    if other not in seen and self._holds_up(other, reader, welcome):
+                        return other
+                    seen.add(other)
+        return None
+
+    def _find_full(self, need: Need, pins: list[int]) -> Need | None:
+        """Return another campaign that lacks the room to open the tasks for these pins."""
+        for other in {it: None for file in pins for it in self._books.claimants(file).waiting}:
+            is_full = other is not need and other.has_opened and not self.room_for(other)
+            if is_full and not self.fits(need, other):
+                return other
+        return None
+
+    def _find_clogged(self, need: Need, task: int, new: list[int]) -> Need | None:
+        """Return a campaign for which the task would make too many pins out of turn."""
+        size, inputs = self._files.size.item, need.queue.campaign.inputs(task)
+        pins = {need: -sum([size(file) for file in inputs if need.pins.get(file) == 1])}
+        for file in new:
+            for other, readers in self._books.claimants(file).waiting.items():
+                if readers > (other is need):
+                    pins[other] = pins.get(other, 0) + size(file)
+        for other, added in pins.items():
+            is_guest = other is not need and need.is_request
+            if added > 0 and (is_guest or self.is_clogged(other)) and not self.fits(need, other):
+                own = need.order.first_unpassed(need.marks) if need.order else None
+                its = other.order.first_unpassed(other.marks) if other.order else None
+                if not (own and its and own[1] == task and own[0] <= its[0]):
+                    return other
+        return None
+
+    # The decision.
+
+    def head(self) -> tuple[Need, int] | None:
+        head = self._head
+        if not (head and head[0].is_live and head[0].mark_at[head[1]] == WAITING):
+            head = self._head = head_of(self._books.linked)
+        return head
+
+    def forget_head(self) -> None:
+        self._head = None
+
+    def _is_closed(self, files: list[int]) -> bool:
+        if self.closed and not self.closed.isdisjoint(map(self._media.cartridge, files)):
+            return True
+        return self._files.largest_bytes > self._largest_bytes and any(
+            self._files.size.item(file) > self._largest_bytes for file in files
+        )
+
+    def _is_granted(self, files: list[int]) -> bool:
+        """Return whether the proof against gridlock allows for all of these files."""
+        guarded, total_bytes = self._guarded, 0
+        if guarded.frozen and any(map(guarded.is_frozen, files)):
+            return False
+        for file in files if guarded.guard else ():
+            if guarded.guard.is_new_and_early(file):
+                total_bytes += self._files.size.item(file)
+            if not guarded.guard.grant(file, total_bytes):
+                return False
+        return True
+
+    def _lacks_room(self, need: Need, size_bytes: int) -> bool:
+        """Room is kept for one campaign at a time that has nothing open."""
+        free, starved = self.free_bytes, self._starved
+        if starved and starved[0] is not need and free < self.usable_bytes():
+            free -= starved[1]
+        if size_bytes <= max(free, 0) and not self.is_full(need, 1):
+            return False
+        its_turn = not starved or starved[0] is need
+        is_starved = not (need.has_opened or need.queue.stalled)
+        if its_turn and is_starved and free < size_bytes <= self.usable_bytes():
+            self._starved = need, size_bytes, self._context.now
+        return True
+
+    def refusal(
+        self, need: Need, task: int, welcome: Welcome, frees: bool = False
+    ) -> Refusal | None:
+        books, size = self._books, self._files.size.item
+        if not (new := books.unbooked(need.queue.campaign.inputs(task))):
+            return None
+        if self._is_closed(new):
+            return Refusal(Cause.LIBRARY, need)
+        if self._lacks_room(need, sum(map(size, new))):
+            return Refusal(Cause.ROOM, need)
+        if other := self.find_sharer(need, new, welcome):
+            return Refusal(Cause.SHARER, other)
+        pins = [f for f in new if sum(books.claimants(f).waiting.values()) > need.linked]
+        if pins and self.head() != (need, task):
+            if not need.is_request and (other := self._find_full(need, pins)):
+                return Refusal(Cause.ROOM, other)
+            if not frees and (other := self._find_clogged(need, task, new)):
+                return Refusal(Cause.PINS, other)
+            spare_bytes = self._scale.cap_bytes - self.line.width_bytes
+            if self._ahead_bytes() + sum(map(size, pins)) > AHEAD_PART * spare_bytes:
+                return Refusal(Cause.TURN, need)
+        return None if self._is_granted(new) else Refusal(Cause.TURN, need)
+
+    def try_open(
+        self, need: Need, task: int, sponsor: Need, welcome: Welcome, frees: bool = False
+    ) -> Refusal | None:
+        if not (refusal := self.refusal(need, task, welcome, frees)):
+            self.open(need, task, sponsor, as_guest=frees or sponsor.is_request)
+        return refusal
+
+    def open(self, need: Need, task: int, sponsor: Need, *, as_guest: bool) -> None:
+        books, before_bytes = self._books, self._books.owed_bytes
+        if books.loans and not sponsor.is_request:
+            for file in need.queue.campaign.inputs(task):
+                books.end_loan(file)
+        books.open(need, task, sponsor, as_guest=as_guest)
+        self.free_bytes -= books.owed_bytes - before_bytes
+        self.busy[need] = None
+        if self._starved and self._starved[0] is need:
+            self._starved = None
+
+    def may_force(self, files: Sequence[int]) -> bool:
+        """Return whether these files may be booked past all limits but the proof's."""
+        new = self._books.unbooked(files)
+        return not self._is_closed(new) and self._is_granted(new)
+
+    def follow_line(self, sponsor: Need, refusal: Refusal) -> None:
+        """Open tasks in the line's order. Those that a backed-up sharer holds up are passed by."""
+        need, welcome, cap = refusal.whose, Welcome(), self._scale.cap_bytes
+        if need.order and need.order.passed > need.order.at and (first := first_of(need)):
+            found = self.refusal(need, first[1], {})
+            if not found or not self._is_held_up(need, found):
+                need.order.passed = 0
+        for _ in range(MAX_FOLLOWED):
+            entry = self._next_in_line(refusal)
+            if not entry or 2 * need.unready_bytes > self.room_for(need) + self._books.unready_bytes:
+                return
+            while found := self.try_open(*entry[1:], sponsor, welcome):
+                if found.cause not in (Cause.PINS, Cause.TURN):
+                    break
+                if not (before := self._next_in_line(found)) or before[0] >= entry[0]:
+                    return
+                entry = before
+            if found:
+                is_crowded = self._books.pinned_bytes + self.backlog_bytes > IDLE * cap
+                if not (need.order and self._is_held_up(need, found)) or is_crowded:
+                    return
+                if refusal.cause is Cause.TURN:
+                    return
+                need.order.passed += 1
+            is_wide = self._ahead_bytes() + self.line.width_bytes > IDLE * cap
+            if not (self.is_clogged(need) or is_wide or refusal.cause is Cause.TURN):
+                return
+
+    def _is_held_up(self, need: Need, refusal: Refusal) -> bool:
+        is_sharer = refusal.whose is not need and self.is_backed_up(refusal.whose, 1 / 2)
+        return is_sharer or refusal.cause is Cause.LIBRARY
+
+    def _next_in_line(self, refusal: Refusal) -> tuple[float, Need, int] | None:
+        need = refusal.whose
+        if refusal.cause is Cause.TURN:
+            head = self.head()
+            first = first_of(need := head[0]) if head else None
+        else:
+            first = need.order.first_unpassed(need.marks) if need.order else None
+        return (first[0], need, first[1]) if first else None

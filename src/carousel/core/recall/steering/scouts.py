@@ -1,0 +1,64 @@
+"""A campaign whose staged tasks all fail may only have met a run of bad files. So a few tasks from
+all over it are read past its limits, one at a time, for its breaker to probe with.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+
+from carousel.core.catalog.files import Files
+from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.suspicion import Spell
+from carousel.core.recall.scouts import LEFT_FRACTION, MAX_SCOUTS, SPELL_FRACTION, candidates
+from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.needs import Need
+from carousel.core.recall.steering.room import STALLED, Room
+from carousel.core.recall.steering.scale import Scale
+
+
+class Scouts:
+    def __init__(self, files: Files, books: Books, room: Room, scale: Scale) -> None:
+        self._files, self._books, self._room, self._scale = files, books, room, scale
+
+    def is_wanted_by(self, need: Need) -> bool:
+        """Return whether it gets no more reads, and its quick probes have all failed."""
+        queue = need.queue
+        is_failing = queue.failing and not queue.breaker.quick_probes
+        return is_failing and self._room.is_backed_up(need, STALLED / 2)
+
+    def send(self, need: Need) -> None:
+        """Open the campaign's scout, if there is room for all of it."""
+        queue, room = need.queue, self._room
+        spell, failed = queue.breaker.spell, queue.breaker.failed
+        if spell.scout is None or spell.scout in failed or queue.campaign.state_at[spell.scout]:
+            spell = self._with_next(need, spell)
+        cost_bytes = None if spell.scout is None else self._cost_bytes(need, spell.scout)
+        left_bytes = max(cost_bytes or 0, LEFT_FRACTION * self._scale.cap_bytes)
+        has_room = room.free_bytes - (cost_bytes or 0) >= left_bytes
+        queue.scout_with(spell, has_room or not cost_bytes)
+        if cost_bytes and has_room and spell.scout is not None:
+            room.open(need, spell.scout, need, as_guest=True)
+
+    def _cost_bytes(self, need: Need, task: int) -> int | None:
+        """Return the room that a task lacks, or None if it cannot be opened."""
+        files = self._books.unbooked(need.queue.campaign.inputs(task))
+        if not (files and self._room.may_force(files)):
+            return None
+        return int(self._files.size[files].sum()) + 1
+
+    def _with_next(self, need: Need, spell: Spell) -> Spell:
+        """Return the spell with its next scout, or with none if it has had its last."""
+        queue = need.queue
+        for number in range(spell.scouts + 1, MAX_SCOUTS + 1):
+            tasks = np.flatnonzero(queue.campaign.state == TaskState.OPEN)
+            costs = {
+                task: cost_bytes
+                for task in candidates(tasks, number, queue.breaker.failed)
+                if (cost_bytes := self._cost_bytes(need, task))
+            }
+            if costs:
+                task = min(costs, key=costs.__getitem__)
+                all_bytes = spell.scouted_bytes + costs[task]
+                if spell.scouted_bytes and all_bytes > SPELL_FRACTION * self._scale.cap_bytes:
+                    break
+                return replace(spell, scout=task, scouts=number, scouted_bytes=all_bytes)
+        return replace(spell, scout=None, scouts=MAX_SCOUTS)

@@ -1,0 +1,450 @@
+"""The parts of the steering put together, and the order of their work in a step."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from functools import partial
+from itertools import islice
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.buffer.store import ORDERED, Copy
+from carousel.core.catalog.bulk import among
+from carousel.core.catalog.claims import priority_for_slots
+from carousel.core.context import Context
+from carousel.core.plan.demand import Demand, Ints, Want, distinct
+from carousel.core.plan.guard import Fallback, Guard
+from carousel.core.plan.proof import Proof, prove
+from carousel.core.recall.guarded import Guarded
+from carousel.core.recall.media import Media
+from carousel.core.recall.orders import Lack
+from carousel.core.recall.report import Cause
+from carousel.core.recall.retries import Retries
+from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.drives import Drives
+from carousel.core.recall.steering.line import Line, draw, first_of
+from carousel.core.recall.steering.needs import OPEN, WAITING, Need
+from carousel.core.recall.steering.orders import Orders
+from carousel.core.recall.steering.reading import Reading
+from carousel.core.recall.steering.relief import Relief
+from carousel.core.recall.steering.room import Room
+from carousel.core.recall.steering.roster import Roster
+from carousel.core.recall.steering.routes import Routes
+from carousel.core.recall.steering.scale import Scale
+from carousel.core.recall.steering.scouts import Scouts
+from carousel.core.recall.steering.shares import Shares
+from carousel.core.recall.steering.turns import MAX_LEVELS, URGENT, Turns
+from carousel.core.recall.visits import Visit, Visits
+from carousel.protocol.tape import Read
+from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.worker import Result
+
+WOKEN = 4  # campaigns without a turn that are tried again when room has come
+MAX_RESUMED = 2**14  # half-read tasks that a new leader opens again at once
+
+
+class Steering(Guarded):
+    def __init__(
+        self, context: Context, buffer: Buffer, queues: TaskQueues, visits: Visits, media: Media
+    ) -> None:
+        super().__init__(context, buffer, queues, visits, media)
+        self.scale = scale = Scale(context.durations)
+        self.books = books = Books(context, (buffer, queues, media), self)
+        self.room = room = Room(context, (buffer, queues, media), books, self, scale)
+        self._shares = shares = Shares(context, scale)
+        self.turns = turns = Turns(context, media.libraries, room, shares, scale)
+        reading = Reading(context, (buffer, media), (books, room, turns), scale)
+        self._routes = routes = Routes(context, media, (books, room, turns, reading), scale)
+        self._orders = Orders(context, (buffer, queues, visits, media), books, self, scale)
+        rules = books, room, turns, reading, routes
+        self.visitors = Drives(context, (visits, media, self, self._orders), rules, scale)
+        self.roster = Roster(context, (queues, media), (books, room, turns, routes, shares))
+        self._relief = Relief(context, media, books, room, scale)
+        self._scouts = Scouts(self._files, books, room, scale)
+        self._retries = Retries(context, buffer, visits, media)
+        books.wants_a_drive = self._wants_a_drive
+        visits.on_arrival = books.arrived
+        self._joined = np.zeros(0, np.int32)  # the files that the last plan's proof had to count
+        self._places: object = self._where_files_are()
+        self._tick_at = self._woken_at = self._rescued_at = -np.inf
+        self._seen: object = None  # the room and the backlog, when sleepers were last woken
+        self._is_stirred = True  # something that limits the visits has changed
+        self._is_resumed = False  # an earlier leader's half-read tasks are open again
+        self._rescued: object = None  # how things stood when the way out was last sought
+        self._wants_a_plan = False
+
+    # For the replanner.
+
+    @property
+    def quiet(self) -> bool:
+        reading = (visit for visit in self._visits.open.values() if not visit.library.out)
+        return not any(reading) and self._is_at_rest(self._queues.running.values())
+
+    @property
+    def drained(self) -> bool:
+        ordered = np.fromiter(self._buffer.ordered, np.int32)
+        out = self._libraries.out
+        joined = ordered[among(ordered, self._joined)] if self.frozen else ordered
+        if any(self._media.cartridge(file) not in out for file in joined.tolist()):
+            return False
+        running, readers = self._queues.running, self._queues.readers
+        if not self._is_at_rest(queue for queue in running.values() if not queue.single):
+            return False
+        staged = self._joined[self._buffer.counted[self._joined]]
+        found = {campaign for campaign, _, _ in readers.of(staged, 1)} if readers else set()
+        return self._is_at_rest(running[it] for it in found if it in running)
+
+    def _is_at_rest(self, queues: Iterable[TaskQueue]) -> bool:
+        if self._queues.searching or self._buffer.busy or self.roster.busy:
+            return False
+        waiting = self._queues.waiting
+        if any(
+            queue.runs or (queue.id in waiting and queue.open_tasks and not queue.stalled)
+            for queue in queues
+            if queue.campaign.reads_tape and not queue.stuck
+        ):
+            return False
+        unanswered = *self._buffer.deleting.values(), *self._visits.strays()
+        return all(copy.store.node.away for copy in unanswered if self.is_frozen(copy.file))
+
+    def is_frozen(self, file: int) -> bool:
+        """Return whether a drain keeps the file on tape. With no drain, that is any file."""
+        if not self.frozen:
+            return True
+        at = int(self._joined.searchsorted(np.int32(file)))
+        return at < len(self._joined) and self._joined.item(at) == file
+
+    @property
+    def exempt(self) -> list[int]:
+        needs = self.room.productions if self.frozen else ()
+        return [need.queue.id for need in needs if not need.linked and need.has_opened]
+
+    @property
+    def gapless(self) -> int | None:
+        return self._orders.gapless
+
+    def prove(self, demand: Demand) -> Proof:
+        return prove(demand)
+
+    def begin_plan(self, joiners: list[Want]) -> Callable[[Demand], Demand]:
+        self._wants_a_plan = False
+
+        def note_joined(demand: Demand) -> Demand:
+            joined = np.zeros(len(demand.size), np.bool_)
+            for want in (*demand.wants, *joiners):
+                joined[want.tasks.inputs[: None if want.joined else 0]] = True
+            self._joined = np.flatnonzero(joined).astype(np.int32)
+            return demand
+
+        return note_joined if joiners or self._queues.swept else lambda demand: demand
+
+    def prepare(self, plan: Proof) -> Callable[[], None]:
+        return partial(self._follow, plan, draw(plan))
+
+    def _follow(self, plan: Proof, line: Line) -> None:
+        self._put_in_force(plan)
+        was_ranked, self.room.line = bool(self.room.line.rank), line
+        for need in self.books.linked:
+            need.order = line.order_of(need)
+        self.room.forget_head()
+        for need in self.room.productions if line.rank or was_ranked else ():
+            self._routes.lay(need)
+
+    def new_guard(self, fallback: Fallback, on_disk: Ints) -> Guard:
+        guard = super().new_guard(fallback, on_disk)
+        guard.promise(self.promised_bytes)
+        return guard
+
+    def obey(self, guard: Guard | None) -> None:
+        """A new guard counts the debts that it has room for. It is asked again for the others."""
+        super().obey(guard)
+        for file in self.books.owed_on if guard else ():
+            if guard and guard.grant(file, size := self._files.size.item(file)):
+                guard.count(file, size)
+
+    def promise(self, size_bytes: int) -> None:
+        self.promised_bytes = size_bytes
+        if self.guard:
+            self.guard.promise(size_bytes)
+
+    def wants_a_plan(self) -> bool:
+        return self._wants_a_plan
+
+    def largest_unread_bytes(self) -> int:
+        largest_bytes = 0
+        for need in self.books.needs.values():
+            campaign = need.queue.campaign
+            if self._files.largest_bytes > largest_bytes:
+                files = campaign.claimed_inputs()
+                unread = ~self._buffer.counted[files]
+                largest_bytes = int(self._files.size[files].max(initial=largest_bytes, where=unread))
+        return largest_bytes
+
+    # What happens elsewhere.
+
+    def reconsider(self) -> None:
+        self._is_stirred = True
+        self._context.wake(self._context.now)
+
+    def review(self, *, recount: bool = False) -> None:
+        return
+
+    def _where_files_are(self) -> object:
+        detours = self._media.detours
+        return len(self._files.replaced), self._libraries.out, hash(frozenset(detours.items()))
+
+    def rerouted(self) -> None:
+        self.reconsider()
+        if (places := self._where_files_are()) != self._places:
+            self._places, books = places, self.books
+            books.unsure += books.drop_debts(books.owed_on)
+            books.measure()
+            self.roster.reindex(books.needs.values())
+
+    def committed(self, results: list[Result]) -> None:
+        books = self.books
+        for result in results if books.linked else ():
+            if (need := books.needs.get(result.campaign)) and need.linked:
+                books.committed(need, result.task)
+
+    def released(self, files: Sequence[int]) -> None:
+        if self.guard:
+            self.guard.released(files)
+        self.books.released(files)
+
+    def released_all(self, files: Ints) -> None:
+        if self.guard:
+            self.guard.forget_unclaimed()
+        self.books.forget_unclaimed()
+
+    def _wants_a_drive(self, need: Need, cartridge: int) -> None:
+        has_ticket = self._libraries.of(cartridge) in need.tickets
+        if not (has_ticket or self.visitors.is_in_use(cartridge)) and need.index:
+            self.turns.wake(need)
+
+    # A step.
+
+    def advance(self) -> None:
+        buffer, visits, books = self._buffer, self._visits, self.books
+        books.begin_step()
+        if visits.timing:
+            self.scale.measure(visits.timing, self.drives, buffer.room_bytes)
+        if buffer.has_losses or buffer.unwanted:
+            self._account()
+        if len(unplanned := buffer.take_unplanned()):
+            counted = unplanned[buffer.counted[unplanned]]
+            self.unsure |= bool(self.guard and not self.guard.catch_up(counted))
+            books.unsure += books.turned_up(unplanned)
+        if buffer.taking_in:
+            return
+        self.roster.advance()
+        self._recount()
+        if visits.changed:
+            self.visitors.follow_the_visits()
+        if self.may_read and (books.needs or visits.open):
+            self._steer()
+        self._recount()
+
+    @property
+    def may_read(self) -> bool:
+        """Whether the buffer is known, and the linked campaigns in the line have their proof."""
+        return self.knows_the_buffer and self.plan is not None and not self.unsure
+
+    def _recount(self) -> None:
+        needs, self.books.unsure = dict.fromkeys(self.books.unsure), []
+        for need in needs:
+            if need.is_live:
+                self.roster.recount(need)
+
+    def _account(self) -> None:
+        buffer, visits, media, books = self._buffer, self._visits, self._media, self.books
+        for copy in buffer.unwanted:
+            if copy.state is ORDERED and not self._files.claims[copy.file]:
+                visits.take_back(copy)
+        for copy in buffer.lost:
+            if visit := visits.visit_of.get(copy):
+                media.note(copy.id, copy.file, visit.cartridge, visit.id)
+                visits.take_back(copy)
+                visits.settle(copy, visit)
+        books.arrived(buffer.lost)
+        lost = [np.array([copy.file for copy in buffer.lost], np.int32), *buffer.lost_files]
+        buffer.forget_losses()
+        books.unsure += books.lost(np.concatenate(lost))
+        if closed := media.unreadable_among(lost):
+            media.check_cartridges(closed)
+            self._context.wake(self._context.now)
+
+    def _steer(self) -> None:
+        visits, now = self._visits, self._context.now
+        is_tick, is_stirred = now >= self._tick_at, self._is_stirred
+        self._wake_some()
+        retries = not self.frozen and self._retries.are_due(self.drives)
+        scouts = self._scouting() if self._queues.troubled else []
+        is_due = is_tick or is_stirred or retries or scouts or visits.changed
+        if is_due or self.visitors.is_due():
+            self._is_stirred = False
+            self._orders.begin_step()
+            self._note_closed()
+            self.room.begin_step()
+            self._resume_half_read()
+            if is_tick:
+                self._tick()
+            for need in scouts:
+                self._scouts.send(need)
+            if retries:
+                self._retries.order(self.drives, self._order_failing)
+                self.visitors.follow_the_visits()
+            self.visitors.advance()
+            if is_tick:
+                self.visitors.level()
+            self._note_lack()
+            visits.changed = False
+        if self.lack is not Lack.NOTHING and not visits.open and not self.frozen:
+            self._find_the_way_out()
+        if self.turns.sleeping or visits.open or self.room.busy:
+            self._context.wake(self._tick_at)
+
+    def _scouting(self) -> list[Need]:
+        needs = (self.books.needs.get(number) for number in self._queues.troubled)
+        return [need for need in needs if need and self._scouts.is_wanted_by(need)]
+
+    def _order_failing(self, visit: Visit, files: list[int]) -> list[Read]:
+        reads = self._orders.order_failing(visit, files)
+        if reads:
+            self.books.unsure += self.books.turned_up(np.array([it.file for it in reads], np.int32))
+        return reads
+
+    def _wake_some(self) -> None:
+        """Try campaigns without a turn again: all if a limit has changed, a few if room has come."""
+        turns, now = self.turns, self._context.now
+        if not turns.sleeping:
+            return
+        most = None if self._is_stirred else WOKEN
+        seen = self._buffer.used_bytes, self._queues.churn_bytes, len(self._visits.open)
+        if most and (seen == self._seen or len(self._visits.feeding) >= self.drives):
+            return
+        if most and now < (soonest := self._woken_at + self.scale.retry_s / 2):
+            self._context.wake(soonest)
+            return
+        self._queues.reset_churn()
+        self._seen, self._woken_at = (seen[0], 0, seen[2]), now
+        for need in list(islice(turns.sleeping, most)):
+            turns.wake(need)
+
+    def _note_closed(self) -> None:
+        """Tasks that wait for a cartridge which cannot be read give their room back."""
+        room, books = self.room, self.books
+        if (closed := self.closed) != room.closed:
+            room.closed = closed
+        if closed and books.owed_on:
+            owed = (books.debts[it] for it in closed.intersection(books.debts))
+            if files := [file for its in owed for file in its]:
+                books.unsure += books.drop_debts(files)
+                self._recount()
+
+    def _resume_half_read(self) -> None:
+        """Open again the tasks of which an earlier leader has read half or more."""
+        if self.roster.busy or self._is_resumed:
+            return
+        self._is_resumed, size = True, self._files.size
+        for need in list(self.books.linked):
+            files, tasks = self.books.booked_inputs(need)
+            files, tasks = files[waits := need.marks[tasks] == WAITING], tasks[waits]
+            begun, batch = distinct(tasks), need.queue.campaign.tasks
+            parts = size[files] / self._files.claims[files].clip(1)
+            read = np.bincount(begun.searchsorted(tasks), parts, len(begun))
+            inputs, counts = batch.inputs_of(begun), np.diff(batch.offsets)[begun]
+            whole = size[inputs] / self._files.claims[inputs].clip(1)
+            whole = np.bincount(np.arange(len(begun)).repeat(counts), whole, len(begun)) + 1
+            order = np.argsort(-read / whole)[:MAX_RESUMED]
+            for task in begun[order[4 * read[order] >= whole[order]]].tolist():
+                if need.mark_at[task] == WAITING:
+                    self.room.try_open(need, task, need, {}, frees=True)
+
+    def _tick(self) -> None:
+        room, scale = self.room, self.scale
+        self._tick_at = self._context.now + scale.tick_s
+        self._shares.tick()
+        self._weigh_steps()
+        unread_bytes = 0.0
+        for need in room.productions:
+            need.uptime += (bool(need.queue.slots) - need.uptime) * scale.tick_s / scale.day_s / 2
+            if len(room.productions) > 1:
+                room.shared_bytes(need)
+            unread_bytes += need.unread_bytes * (need.own_part if len(room.productions) > 1 else 1)
+            self.turns.count_need(need)
+        asked_s = self._shares.need_s() - sum([need.need_s for need in room.productions])
+        self.turns.unread_bytes = unread_bytes + asked_s * scale.bytes_per_s * scale.drives / 2
+        room.tick()
+        self._relief.tick()
+        self.share_slots()
+        if not self.books.unready_bytes and (head := room.head()):
+            room.try_open(*head, head[0], {})
+
+    def _weigh_steps(self) -> None:
+        """A step's task may have its files, and wait for its parent's task."""
+        for need in [need for need in self.books.needs.values() if need.queue.campaign.step]:
+            queue, (files, tasks) = need.queue, self.books.booked_inputs(need)
+            waits = (queue.campaign.state[tasks] | queue.place[tasks]) == 0
+            waits &= self._buffer.servable[files] & ~np.isin(tasks, list(queue.runs))
+            if need.linked:
+                waits &= need.marks[tasks.clip(max=len(need.marks) - 1)] == OPEN
+            need.parent_bytes = float(self._files.size[distinct(files[waits])].sum())
+            if need.parent_bytes:
+                self.room.busy[need] = None
+
+    def share_slots(self) -> None:
+        """Weigh the campaigns that are at work by their priorities and deadlines."""
+        queues, needs = list(self._queues.running.values()), self.books.needs
+        priorities = [priority_for_slots(queue.campaign) for queue in queues]
+        levels = {level: number for number, level in enumerate(sorted(set(priorities)))}
+        for queue, priority in zip(queues, priorities, strict=True):
+            is_pressed = queue.id in needs and needs[queue.id].pressed
+            weight = float(URGENT ** min(len(levels) if is_pressed else levels[priority], MAX_LEVELS))
+            self._queues.share_slots(queue.id, weight, weight)
+
+    def _note_lack(self) -> None:
+        mounts = self.visitors.mounts.values()
+        reading = sum([bool(mount.visit.pending) and not mount.is_parked for mount in mounts])
+        causes = {it.refusal and it.refusal.cause for it in islice(self.turns.sleeping, 64)}
+        if reading >= self.drives:
+            self.lack = Lack.NOTHING
+        elif causes - {Cause.SHARER, Cause.LIBRARY, None} or any(it.is_parked for it in mounts):
+            self.lack = Lack.ROOM
+        else:
+            self.lack = Lack.ROOM if Cause.LIBRARY in causes and self.guard else Lack.FILES
+
+    def _find_the_way_out(self) -> None:
+        """If nothing moves, drop all debts, and open the task that is sure to have room."""
+        books, now = self.books, self._context.now
+        if not (books.linked or books.owed_on) or not self.quiet:
+            return
+        if now < (soonest := self._rescued_at + self.scale.retry_s):
+            self._context.wake(soonest)
+            return
+        state = self._buffer.used_bytes, self.guard, self.guard and self.guard.first_task()
+        if state == self._rescued and now < self._rescued_at + self.scale.hour_s:
+            return
+        self._rescued_at, self._rescued = now, state
+        if owed := list(books.owed_on):
+            books.unsure += books.drop_debts(owed)
+            self._recount()
+            self._wants_a_plan |= bool(self.guard)  # which may still count those files
+        self.room.begin_step()
+        for need, task in self._sure_tasks():
+            inputs = need.queue.campaign.inputs(task)
+            fits = sum(map(self._files.size.item, books.unbooked(inputs))) <= self.room.free_bytes
+            if need.mark_at[task] == WAITING and fits and self.room.may_force(inputs):
+                self.room.open(need, task, need, as_guest=False)
+                self._context.wake(now)
+                return
+
+    def _sure_tasks(self) -> Iterator[tuple[Need, int]]:
+        """Yield the line's first task, and then the first of each other campaign that can run."""
+        first = self.guard.first_task() if self.guard else None
+        if first and (need := self.books.needs.get(first[0].id)) and need.linked:
+            yield from [(need, first[1])] * (not need.queue.stalled)
+        for need in self.books.linked:
+            is_free = not (need.queue.stalled or need.refusal and need.refusal.whose is not need)
+            if is_free and need.queue.id in self._queues.booked and (its := first_of(need)):
+                yield need, its[1]
