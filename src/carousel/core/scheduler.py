@@ -1,9 +1,9 @@
 """The scheduler's face to the engine: it routes events to its parts, and sets their order."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -22,7 +22,11 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, EXPIRED, UP, Kind, Presence, State
 from carousel.core.peers.shares import MOVED_BY
+from carousel.core.recall.booking_entrance import BookingEntrance
 from carousel.core.recall.orders import Lack
+from carousel.core.recall.replanning import Replanner
+from carousel.core.recall.steering.entrance import PromisingEntrance
+from carousel.core.recall.steering.report import SteeringReport
 from carousel.core.tasks import silence, stranded
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.usual_failures import UsualFailures
@@ -49,7 +53,12 @@ class Scheduler(Observed):
         super().__init__(context)
         self._context = context
         self.figures = Figures(context, self)
-        self.recall = SweepReport(context, self, self.figures.stalls)
+        if self.steering:
+            replanner = cast(Replanner[PromisingEntrance], self.replanner)
+            parts, idle_bytes = (self.buffer, self.queues, self.media), self.holdups.idle_bytes
+            self.recall = SteeringReport(context, parts, self.steering, replanner, idle_bytes)
+        else:
+            self.recall = SweepReport(context, self, self.figures.stalls)
         self.holds = Holds(context, self)
         self._usual_failures = UsualFailures(
             context,
@@ -108,11 +117,13 @@ class Scheduler(Observed):
     def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
         if isinstance(unclaimed, np.ndarray):
             self.buffer.release_all(staged := self.staged(unclaimed))
-            self.admission.released_all(staged)
+            self.guarded.released_all(staged)
         elif unclaimed:
             self.buffer.release(list(unclaimed))
-            self.admission.released(unclaimed)
+            self.guarded.released(unclaimed)
         if isinstance(record, r.Committed):
+            if self.steering:
+                self.steering.committed(record.results)
             if self.workforce.committed(record.results):
                 self.replanner.tasks_withdrawn()
             for campaign in {result.campaign for result in record.results}:
@@ -249,7 +260,7 @@ class Scheduler(Observed):
     def _follow_the_nodes(self) -> None:
         shares = self.buffer.shares
         if self.buffer.measure():
-            self.admission.reconsider()
+            self.guarded.reconsider()
             self._review_stranded()
             if self.buffer.shares != shares:
                 for store in self.buffer.stores:
@@ -274,12 +285,15 @@ class Scheduler(Observed):
         self.production.advance(workers_known=not self.awaits_workers)
         if self.workforce.changed:
             self.workforce.count_slots()
-            self.admission.requests.review_workers()
+            if self.steering:
+                self.steering.reconsider()
+            else:
+                self.admission.requests.review_workers()
             self.entrance.review_lines()
             self._preemption_due = True
 
     def _recall(self) -> None:
-        admission, lack = self.admission, self.admission.lack
+        admission, lack = self.guarded, self.guarded.lack
         if self.outages.advance():
             self.media.reroute_all()
             self.entrance.reach_again()
@@ -288,27 +302,47 @@ class Scheduler(Observed):
         if not self.buffer.taking_in:  # between the step's last new claim and its first read
             self.media.advance(self.buffer.by_file)
         self._order_reads()
-        is_barred = admission.lack is Lack.FILES and admission.budgets.held_up
-        if is_barred and admission.outlook.cramp and admission.quiet:
-            admission.outlook.forget_cramp()
+        is_barred = admission.lack is Lack.FILES and self.admission.budgets.held_up
+        if is_barred and self.admission.outlook.cramp and admission.quiet:
+            self.admission.outlook.forget_cramp()
         self._preemption_due |= self.replanner.found_blockers() or self.yielding.is_due
         if (self._preemption_due or admission.lack is not lack) and not self.awaits_workers:
             self._preemption_due = False
             self.yielding.review()  # after admission, which finds who keeps the drives idle
             self.preemption.review()
             self.holds.review()
-        if self.errands.are_stuck() or self.entrance.is_stuck():
+        if isinstance(entrance := self.entrance, PromisingEntrance):
+            entrance.seat_the_stuck()
+        elif isinstance(entrance, BookingEntrance) and (
+            self.errands.are_stuck() or entrance.is_stuck()
+        ):
             served = {errand.line.lane[:2] for errand in self.errands.by_visit.values()}
-            self.entrance.seat_the_stuck(self.errands.stuck(), served)
+            entrance.seat_the_stuck(self.errands.stuck(), served)
         self.replanner.advance()
         if self.buffer.unwanted:  # a campaign has just stood aside, and its reads are taken back
             self._order_reads()
 
     def _order_reads(self) -> None:
+        if self.steering:
+            self.steering.advance()
+            return
         self.admission.catch_up()
         self.errands.go_first()
         self.admission.advance()
         self.errands.go_last()
+
+    def _relist(self, queues: Iterable[TaskQueue]) -> None:
+        if self.steering:
+            for queue in queues:
+                self.steering.roster.changed(queue)
+        else:
+            self.admission.requests.relist(queues)
+
+    def _rank(self) -> None:
+        if self.steering:
+            self.steering.share_slots()
+        else:
+            self.admission.outlook.rank_steps()
 
     def _retire(self, queue: TaskQueue) -> None:
         """Stop looking after a campaign that will never read a file again."""
@@ -324,7 +358,7 @@ class Scheduler(Observed):
         """What a campaign has left to read, or how urgently, is not as it was."""
         if queue.id in self.queues.seats:
             self.replanner.replan()
-        self.admission.requests.relist([queue])
+        self._relist([queue])
 
     def _review_stranded(self) -> None:
         stranded.review(self._context, self.buffer, self.queues, self.visits.being_read)
@@ -357,6 +391,8 @@ class Scheduler(Observed):
 
     def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
         self.visits.hello(peer, hello)
+        if self.steering:
+            self.steering.reconsider()
         progress, drives = self.admission.progress, self.visits.drive_count
         if self.replanner.busy or (progress and progress.plan.demand.drives != drives):
             self.replanner.replan()
@@ -391,6 +427,8 @@ class Scheduler(Observed):
                 self.workforce.recount()
                 if (queue := self.queues.all[record.campaign]).campaign.single:  # or it was planned
                     self._changed(queue)
+                elif self.steering:
+                    self._relist([queue])
                 self.media.check_again()
             case r.Settled():
                 self.buffer.heated()
@@ -404,7 +442,7 @@ class Scheduler(Observed):
                 self._amended(record)
             case r.CampaignHeld() | r.CampaignReleased():
                 self.queues.upset(queue := self.queues.all[record.campaign])
-                self.admission.requests.relist([queue])
+                self._relist([queue])
             case r.TasksFormed() | r.TasksRepeated() | r.Growing():
                 self._step_grew(record)
             case r.Reconfigured():
@@ -428,7 +466,7 @@ class Scheduler(Observed):
             case r.DeletesWrittenOff():
                 self.buffer.write_off_deletes(self.buffer.store(record.node))
             case r.Limited() | r.CartridgeHeld():
-                self.admission.enforce_limits()
+                self.guarded.enforce_limits()
                 if isinstance(record, r.CartridgeHeld):
                     self.media.review_holds()
                     self.replanner.replan()
@@ -446,11 +484,15 @@ class Scheduler(Observed):
             self.workforce.recount()
         if queue.campaign.reads_tape:
             self.queues.bring_back(queue)
+            if self.steering:
+                self._relist([queue])
             self.entrance.consider(queue)
 
     def _inventory_changed(self) -> None:
         self.media.forget(self._context.catalog.files.replaced[-1].ids)
-        self.admission.requests.relist(self.queues.requests.values())
+        if self.steering:
+            self.steering.rerouted()
+        self._relist(self.queues.requests.values())
         self.replanner.replan()
 
     def _party_changed(self, record: r.Record) -> None:
@@ -466,16 +508,16 @@ class Scheduler(Observed):
             queues = list(table.values())
         self.queues.find_parties(queues)
         self.entrance.regroup(queues)
-        self.admission.requests.relist(queues)
+        self._relist(queues)
 
     def _phase_changed(self, record: r.PhaseChanged) -> None:
         queue = self.queues.all[record.campaign]
         if record.phase == Phase.ACTIVE:
             self.queues.start(queue)
             self.queues.scan([queue])
-            if queue.id not in self.queues.requests:
-                self.admission.outlook.rank_steps()
-            self.admission.requests.relist([queue])
+            if queue.id not in self.queues.requests and not self.steering:
+                self._rank()
+            self._relist([queue])
             queue.probe_at(record.at)
             self.media.check_again()
         else:
@@ -524,7 +566,9 @@ class Scheduler(Observed):
                 self.media.forget(queue.campaign.tasks.inputs_of(tasks))
         self.workforce.recount()
         self.queues.reopen(queue, tasks, suspect=record.cause is not r.Cause.PARENT)
-        self.admission.requests.relist([queue])
+        if self.steering:
+            self.steering.roster.reopened(queue, tasks)
+        self._relist([queue])
         if record.cause is r.Cause.LATER_SWEEP:
             self.preemption.sweep_begun(queue)
         elif not self.buffer.servable[queue.campaign.tasks.inputs_of(tasks)].all():
@@ -535,7 +579,7 @@ class Scheduler(Observed):
         self.queues.upset(queue)
         self.entrance.regroup([queue])
         if isinstance(record, r.Paused):
-            self.admission.requests.relist([queue])
+            self._relist([queue])
             if record.paused:
                 self.workforce.cancel_waiting(queue)
             queue.probe_at(record.at)
@@ -544,7 +588,7 @@ class Scheduler(Observed):
             self.workforce.cancel_waiting(queue)
             self._mended(queue)
         if record.priority is not None:
-            self.admission.outlook.rank_steps()
+            self._rank()
             self._changed(queue)
 
     def _reconfigured(self, queue: TaskQueue) -> None:
@@ -628,5 +672,5 @@ class Scheduler(Observed):
         self._review_stranded()
         self.admission.review()
         self.errands.review()
-        self.admission.outlook.rank_steps()
+        self._rank()
         self.figures.mark()

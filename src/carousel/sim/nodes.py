@@ -1,5 +1,6 @@
 """All the nodes of a simulated site, and what a scenario's events do to them."""
 
+import os
 from collections.abc import Iterator
 
 from carousel.core.catalog.bulk import FileBatch
@@ -71,6 +72,7 @@ class Nodes:
             tuple(pool.name for pool in self.scenario.pools),
             {name: node.most_bytes for name, node in self.storage.items()},
             seed=seed,
+            steering=os.environ.get("CAROUSEL_STEERING") == "1",
             tape_services={tape.name: tape.library for tape in self.tapes},
         )
 

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Sequence
 from itertools import islice
+from typing import cast
 
 import numpy as np
 
@@ -13,6 +14,7 @@ from carousel.core.parts import Parts
 from carousel.core.peers import shares
 from carousel.core.plan.demand import Ints
 from carousel.core.plan.progress import Progress
+from carousel.core.recall.booking_entrance import BookingEntrance
 from carousel.core.recall.budgets import SPILL_FRACTION
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.report import Cause, Obstacle
@@ -33,6 +35,7 @@ CAMPAIGNS_PER_RANKING_S = 1_000  # a ranking of the holders stands a second for 
 class SweepReport:
     def __init__(self, context: Context, parts: Parts, stalls: Stalls) -> None:
         self._context, self._of, self._stalls = context, parts, stalls
+        self._entrance = cast(BookingEntrance, parts.entrance)
         self._admission, self._budgets = parts.admission, parts.admission.budgets
         # By campaign: since when it has had nothing under way, after a drive was left idle.
         self._passed_over: dict[int, float] = {}
@@ -44,7 +47,7 @@ class SweepReport:
         stalls.on_look = self._look
 
     def is_queued(self, queue: TaskQueue) -> bool:
-        return self._of.entrance.waits(queue)
+        return self._entrance.waits(queue)
 
     def is_backed_up(self, queue: TaskQueue) -> bool:
         return queue.id in self._budgets.soft
@@ -64,7 +67,7 @@ class SweepReport:
         return any(route.feeds[progress.column[queue.id]] > 0 for route in routes if route)
 
     def cartridges_left(self, queue: TaskQueue) -> set[int] | None:
-        if self._of.entrance.lacks_a_library(queue):
+        if self._entrance.lacks_a_library(queue):
             cartridges = self._of.media.cartridges(queue.campaign.tasks.inputs)
             return set(cartridges.tolist()) & self._of.libraries.out
         return self._admission.cartridges_left(queue)
@@ -95,7 +98,7 @@ class SweepReport:
 
     def obstacles(self, queue: TaskQueue) -> list[Obstacle]:
         of, admission, progress = self._of, self._admission, self._admission.progress
-        goes_on = queue.at_work if queue.id in of.entrance.in_part else queue.open_tasks
+        goes_on = queue.at_work if queue.id in self._entrance.in_part else queue.open_tasks
         if not queue.live or (self.is_queued(queue) and not goes_on):
             return [self._at_the_entrance(queue)]
         if sharer := self._sharer(queue):
@@ -159,7 +162,7 @@ class SweepReport:
         return is_long and not queue.at_work and stalls.has_waited_long(queue)
 
     def _at_the_entrance(self, queue: TaskQueue) -> Obstacle:
-        of, entrance = self._of, self._of.entrance
+        of, entrance = self._of, self._entrance
         if entrance.lacks_a_library(queue):
             return Obstacle(Cause.LIBRARY)
         if entrance.lacks_a_seat(queue):

@@ -1,57 +1,60 @@
 """Finds the campaigns whose claims hold other campaigns up at this moment."""
 
-from collections import defaultdict
-from collections.abc import Iterator
+from abc import ABC, abstractmethod
+from itertools import islice
 
-import numpy as np
-
-from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.records import Phase
 from carousel.core.catalog.state import Catalog
-from carousel.core.catalog.ties import gains_if_it_yields, read_together
-from carousel.core.recall.admission import Admission
-from carousel.core.recall.booking_entrance import BookingEntrance
-from carousel.core.recall.errands import Errands
+from carousel.core.catalog.ties import gains_if_it_yields
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.replanning import Replanner
+from carousel.core.recall.report import Cause
+from carousel.core.recall.steering.entrance import PromisingEntrance
+from carousel.core.recall.steering.needs import Need
+from carousel.core.recall.steering.room import STALLED
+from carousel.core.recall.steering.steering import Steering
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.dispatch import Dispatcher
 from carousel.core.tasks.queues import TaskQueues
-from carousel.core.tasks.readers import WIDE_READERS
 from carousel.core.tasks.workforce import Workforce
 
 HARMLESS_FRACTION = 1 / 32  # of the buffer: idle claims on less delay nobody who can go on at all
+MAX_WAITERS = 256  # campaigns without a turn that are looked at
 
 
-class Holdups:
-    def __init__(
-        self,
-        catalog: Catalog,
-        parts: tuple[Buffer, TaskQueues, Admission, Replanner[BookingEntrance], Errands],
-        workforce: Workforce,
-        dispatcher: Dispatcher,
-    ) -> None:
-        self._buffer, self._queues, self._admission, self._replanner, self._errands = parts
+class Holdups(ABC):
+    def __init__(self, catalog: Catalog, workforce: Workforce, dispatcher: Dispatcher) -> None:
         self._catalog, self._pools, self._dispatcher = catalog, workforce.pools, dispatcher
 
+    @property
+    def crowd(self) -> int:
+        """How many campaigns `find` looks at, beside those that are at work."""
+        return 0
+
+    @abstractmethod
     def find(self) -> tuple[set[int], set[int]]:
         """Return those that keep another campaign or its files out, and those with idle room."""
-        accounts = self._admission.budgets.accounts.values()
-        hungry = [a.queue for a in accounts if a.unread and self._is_hungry(a.queue)]
-        found = {
-            *self._keeping_files_from(hungry),
-            *self._barring_requests(),
-            *self._errands.shut_by,
-            *self._keeping_their_owners_out(),
-            *self._replanner.keeping_out(),
-        }
-        return found, set(self._keeping_room_from(hungry))
 
+    @abstractmethod
     def bars_reads(self, campaign: Campaign) -> bool:
         """Return whether the campaign holds so much that its files are read only as it commits."""
-        admission = self._admission
-        return campaign.id in admission.budgets.soft or campaign.id in admission.requests.barring
+
+    @abstractmethod
+    def tape_is_wanted(self) -> bool:
+        """Return whether any campaign with claims, or a queued one, has files to read."""
+
+    @abstractmethod
+    def is_sweeping(self, earlier: int) -> bool:
+        """Return whether a production with a lower id can still read more."""
+
+    @abstractmethod
+    def charge_bytes(self, queue: TaskQueue) -> float:
+        """Return the room that the campaign takes."""
+
+    @abstractmethod
+    def _waits_for_a_cartridge(self, queue: TaskQueue) -> bool:
+        """Return whether its half-read tasks stand still, and it needs a closed cartridge."""
 
     def is_halted(self, queue: TaskQueue) -> bool:
         """Return whether the campaign commits nothing, and so frees nothing."""
@@ -61,14 +64,6 @@ class Holdups:
         """Return whether most of what it pins would stay, however many slots it got."""
         is_held_back = not (queue.runs or self._may_start(queue))
         return queue.standing or is_held_back or self._waits_for_a_cartridge(queue)
-
-    def _waits_for_a_cartridge(self, queue: TaskQueue) -> bool:
-        """Return whether its half-read tasks stand still, and it needs a closed cartridge."""
-        admission, account = self._admission, self._admission.budgets.accounts.get(queue.id)
-        if queue.single or queue.at_work or not account or account.fed or not account.charge:
-            return False
-        closed = admission.closed
-        return bool(closed) and not closed.isdisjoint(admission.cartridges_left(queue) or ())
 
     def _cannot_run(self, queue: TaskQueue) -> bool:
         if queue.stalled or queue.stuck or not queue.open_tasks:
@@ -85,75 +80,85 @@ class Holdups:
         """Return what the campaign pins until its owner or its pool acts."""
         return self.charge_bytes(queue) if self.is_halted(queue) else queue.held_bytes
 
-    def charge_bytes(self, queue: TaskQueue) -> float:
-        account = self._admission.budgets.accounts.get(queue.id)
-        return account.charge if account else queue.pinned_bytes + queue.running_bytes
 
-    def _is_hungry(self, queue: TaskQueue) -> bool:
+class SteeringHoldups(Holdups):
+    def __init__(
+        self,
+        catalog: Catalog,
+        parts: tuple[TaskQueues, Steering, Replanner[PromisingEntrance]],
+        workforce: Workforce,
+        dispatcher: Dispatcher,
+    ) -> None:
+        super().__init__(catalog, workforce, dispatcher)
+        self._queues, self._steering, self._replanner = parts
+        self._needs, self._room = self._steering.books.needs, self._steering.room
+
+    def find(self) -> tuple[set[int], set[int]]:
+        barring, cramped = set(self._replanner.keeping_out()), list[Need]()
+        for need in islice(self._steering.turns.sleeping, MAX_WAITERS):
+            if not (need.refusal and self._is_hungry(need)):
+                continue
+            cause, other = need.refusal
+            if other is need:
+                cramped += [need] * (cause is not Cause.LIBRARY)
+            elif other.is_live and (cause is Cause.SHARER or self.stands(other.queue)):
+                gains = gains_if_it_yields(self._catalog, need.queue.campaign, other.queue.campaign)
+                barring.update([other.queue.id] * gains)
+        if not cramped or self._steering.lack is Lack.NOTHING:
+            return barring, set()
+        holders = self._room.busy | self._steering.books.linked
+        idle = {
+            need.queue.id: size_bytes
+            for need in holders
+            if need.is_live and cramped != [need] and (size_bytes := self.idle_bytes(need.queue))
+        }
+        is_harmful = sum(idle.values()) > HARMLESS_FRACTION * self._steering.scale.cap_bytes
+        return barring, set(idle) if is_harmful or self._steering.quiet else set()
+
+    def _is_hungry(self, need: Need) -> bool:
         """Return whether the campaign would run more tasks if it had their files."""
-        if queue.id in self._queues.waiting or queue.id in self._admission.budgets.standing:
+        queue = need.queue
+        if queue.id in self._queues.waiting or queue.standing or self._cannot_run(queue):
             return False
-        crowded = (self._queues.all[other].campaign for other in self._admission.budgets.soft)
-        if any(read_together(self._catalog, queue.campaign, other) for other in crowded):
-            return False  # to go on alone would cost a second pass over tape
         if not any(self._pools[name].idle for name in queue.pools & self._pools.keys()):
-            rivals = sum([bool(it.pools & queue.pools) for it in self._queues.swept.values()])
-            if 2 * queue.load * rivals >= queue.slots:  # it has half its part of a full pool
+            rivals = sum([bool(it.queue.pools & queue.pools) for it in self._room.productions])
+            if queue.load and 2 * queue.load * rivals >= queue.slots:  # half its part of the pool
                 return False
-        return (
-            queue.live and not self._cannot_run(queue) and self._admission.can_read_more(queue.id)
+        return need.drives <= need.parked
+
+    def bars_reads(self, campaign: Campaign) -> bool:
+        need = self._needs.get(campaign.id)
+        return bool(
+            need and self._room.is_backed_up(need, STALLED if need.queue.stalled else 1 / 2)
         )
 
-    def _keeping_files_from(self, hungry: list[TaskQueue]) -> list[int]:
-        """A campaign is not held up while it has other files to keep the drives busy with."""
-        admission, budgets = self._admission, self._admission.budgets
-        if not ((course := admission.course) and budgets.barring):
-            return []
-        progress = course.progress
-        left = progress.unread_by_kind + progress.owed_by_kind
-        waiting = progress.flags({queue.id for queue in hungry} - budgets.soft)
-        if admission.lack is Lack.NOTHING and not admission.lacks_room:
-            waiting &= progress.by_campaign(left * course.filters.new_visit) < 1
-        blockers = course.filters.blockers((left > 0) & (course.plan.kinds.readers @ waiting))
-        return [progress.campaigns[column] for column in np.flatnonzero(blockers)]
+    def tape_is_wanted(self) -> bool:
+        needs = self._needs.values()
+        return any(
+            (need.stops or need.owed or not need.index)
+            and not (need.is_request and need.queue.stalled)
+            for need in needs
+        ) or any(it.campaign.facts.phase == Phase.QUEUED for it in self._queues.on_tape.values())
 
-    def _keeping_room_from(self, hungry: list[TaskQueue]) -> list[int]:
-        admission = self._admission
-        if not admission.lacks_room:  # but what the sick hold narrows the others' windows
-            idle = admission.lack is not Lack.NOTHING
-            hungry = [queue for queue in hungry if idle and queue.id in admission.budgets.hard]
-        if not (hungry or admission.requests.lack_room):
-            return []
-        idle_bytes = {
-            queue.id: size_bytes
-            for queue in self._queues.running.values()
-            if queue.campaign.reads_tape and (hungry != [queue] or admission.requests.lack_room)
-            if (size_bytes := self.idle_bytes(queue))
-        }
-        harmful = sum(idle_bytes.values()) > HARMLESS_FRACTION * self._buffer.room_bytes
-        return list(idle_bytes) if harmful or admission.quiet else []
+    def is_sweeping(self, earlier: int) -> bool:
+        sleeping = self._steering.turns.sleeping
+        return any(
+            queue.id < earlier
+            and queue.open_tasks
+            and not (queue.stalled or queue.stuck)
+            and (queue.at_work or need.drives or need not in sleeping)
+            and self._steering.can_read_more(queue.id)
+            for need in self._needs.values()
+            for queue in [need.queue]
+        )
 
-    def _keeping_their_owners_out(self) -> Iterator[int]:
-        """Yield the stalled and held requests for whose sake a healthy one gets no room."""
-        requests = self._admission.requests
-        for line in self._errands.cramped | self._replanner.entrance.at_limit:
-            if not line.stalled and requests.is_laden(line.lane):
-                yield from requests.stalled_of(line.lane)
+    def charge_bytes(self, queue: TaskQueue) -> float:
+        need = self._needs.get(queue.id)
+        more_bytes = need.unready_bytes + need.parent_bytes + need.pinned_bytes if need else 0
+        return queue.pinned_bytes + queue.running_bytes + more_bytes
 
-    def _barring_requests(self) -> Iterator[int]:
-        """Yield the requests whose files nobody may read, if a healthy campaign needs one."""
-        requests, queues = self._admission.requests, self._queues
-        if not (requests.barring and queues.readers):
-            return
-        wanted = defaultdict[int, set[Campaign]](set)  # by file
-        for campaign, files, tasks in queues.readers.of(requests.barred_files(), WIDE_READERS):
-            queue = queues.live.get(campaign)
-            if queue and campaign not in requests.barring and not self.is_halted(queue):
-                for file in files[queue.campaign.state[tasks] == TaskState.OPEN].tolist():
-                    wanted[file].add(queue.campaign)
-        for queue in filter(None, map(queues.requests.get, requests.barring if wanted else ())):
-            waiters = (
-                it for file in requests.unread(queue).tolist() for it in wanted.get(file, ())
-            )
-            if any(gains_if_it_yields(self._catalog, it, queue.campaign) for it in waiters):
-                yield queue.id
+    def _waits_for_a_cartridge(self, queue: TaskQueue) -> bool:
+        need, closed = self._needs.get(queue.id), self._room.closed
+        if not (closed and need and need.pins) or need.has_opened:
+            return False
+        return not closed.isdisjoint(self._steering.cartridges_left(queue) or ())

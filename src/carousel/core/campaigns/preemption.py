@@ -8,8 +8,8 @@ from carousel.core.campaigns.holdups import Holdups
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
-from carousel.core.recall.admission import Admission
 from carousel.core.recall.entrance import Entrance
+from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
@@ -21,7 +21,7 @@ class Preemption:
     def __init__(
         self,
         context: Context,
-        parts: tuple[Buffer, TaskQueues, Visits, Admission],
+        parts: tuple[Buffer, TaskQueues, Visits, Guarded],
         entrance: Entrance,
         holdups: Holdups,
     ) -> None:
@@ -87,12 +87,12 @@ class Preemption:
 
     def review(self) -> None:
         self._watched = {c: queue for c, queue in self._watched.items() if self._matters(queue)}
-        tape_is_wanted = cache(self._tape_is_wanted)
+        tape_is_wanted = cache(self._holdups.tape_is_wanted)
         for _, queue in sorted(self._watched.items()):
             self._consider(queue, tape_is_wanted)
 
     def _is_due_back(self, queue: TaskQueue) -> None:
-        self._consider(queue, self._tape_is_wanted)
+        self._consider(queue, self._holdups.tape_is_wanted)
 
     def _consider(self, queue: TaskQueue, tape_is_wanted: Callable[[], bool]) -> None:
         facts = queue.campaign.facts
@@ -104,17 +104,6 @@ class Preemption:
         elif queue.live and facts.counts[TaskState.DEFERRED] and due:
             self._consider_later_sweep(queue)
 
-    def _tape_is_wanted(self) -> bool:
-        accounts, requests = self._admission.budgets.accounts, self._queues.requests.values()
-        return (
-            any(q.open_tasks > len(q.runs) + q.ready_tasks() and not q.stalled for q in requests)
-            or any(
-                queue.open_tasks and (queue.id not in accounts or accounts[queue.id].unread)
-                for queue in self._queues.swept.values()
-            )
-            or any(q.campaign.facts.phase == Phase.QUEUED for q in self._queues.on_tape.values())
-        )
-
     def _consider_later_sweep(self, queue: TaskQueue) -> None:
         """The sweep is over once the campaigns that were in it have read all that they can."""
         if queue.open_tasks or queue.stalled or queue.campaign.facts.swept:
@@ -124,23 +113,8 @@ class Preemption:
             self.sweep_begun(queue)  # they need none, since they come back with the parent's
             return
         earlier = self._sweeping.get(queue.id, self._inherited)
-        sweeping = any(
-            other.id < earlier
-            and other.open_tasks
-            and not (other.stalled or other.stuck or self._is_kept_out(other))
-            and self._admission.can_read_more(other.id)
-            for other in self._queues.swept.values()
-            if other.id not in self._admission.budgets.hard or other.runs
-        )
-        if not sweeping:
+        if not self._holdups.is_sweeping(earlier):
             self._entrance.sweep_again(queue)
-
-    def _is_kept_out(self, queue: TaskQueue) -> bool:
-        """Say whether it has nothing under way, and files that wait for an owner or a pool."""
-        budgets = self._admission.budgets
-        if queue.at_work or not (account := budgets.accounts.get(queue.id)) or account.fed:
-            return False
-        return queue.id in budgets.standing or queue.id in budgets.held_up
 
     def fill_s(self) -> float:
         """Return how long the drives take to fill the buffer, but at least a stall's time."""

@@ -16,8 +16,8 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Floats, Ints
-from carousel.core.recall.admission import Admission
 from carousel.core.recall.failing import mount_cost_s
+from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import HELD_STATES, TaskQueues
@@ -34,7 +34,7 @@ class Yielding:
     def __init__(
         self,
         context: Context,
-        parts: tuple[Buffer, TaskQueues, Visits, Admission],
+        parts: tuple[Buffer, TaskQueues, Visits, Guarded],
         holdups: Holdups,
         preemption: Preemption,
     ) -> None:
@@ -92,7 +92,7 @@ class Yielding:
         }
         fed = sum([bool(visit.pending) for visit in self._visits.open.values()])
         self._idle_share = max(1 - fed / max(drives, 1), 0)
-        crowd = (len(self._queues.running) + len(self._admission.requests.barring)) // 100
+        crowd = (len(self._queues.running) + self._holdups.crowd) // 100
         self._looked_at, self._look_at = now, now + crowd * context.durations.crowd_look_s
         due = [queue for queue in found if self.left_s(queue) == 0 and now >= self._settled_at]
         yielded = self._defer_held(due) or self._stand_aside(due)

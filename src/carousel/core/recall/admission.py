@@ -110,11 +110,6 @@ class Admission(Guarded):
     def gapless(self) -> int | None:
         return self.orders.gapless
 
-    def can_read_more(self, campaign: int) -> bool:
-        """Whether it has files left on cartridges that may be mounted, or no plan has said yet."""
-        left = self.cartridges_left(self._queues.all[campaign])
-        return left is None or not self.closed.issuperset(left)
-
     def cartridges_left(self, queue: TaskQueue) -> set[int] | None:
         """Return those with files that it has yet to order, or None if no plan has said yet."""
         if queue.id in self._queues.requests:
@@ -262,11 +257,11 @@ class Admission(Guarded):
         return self.requests.booking.unread()
 
     def wants_a_plan(self) -> bool:
-        course, drifted = self.course, self.remains and self.remains.has_drifted
-        is_outdated = course and (
-            course.links_outdated or course.outgrown or (drifted and drifted())
-        )
-        return self._barring != self.requests.barring or bool(is_outdated)
+        if course := self.course:
+            drifted = self.remains and self.remains.has_drifted()
+            if drifted or course.links_outdated or course.outgrown:
+                return True
+        return self._barring != self.requests.barring
 
     def begin_plan(self, joiners: list[Want]) -> Callable[[Demand], Demand]:
         """Leave out the files of requests that are over budget, and choose among files' copies."""

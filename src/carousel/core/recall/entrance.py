@@ -73,6 +73,9 @@ class Entrance(ABC):
     def _is_in_line(self, queue: TaskQueue) -> bool:
         return False
 
+    def reach_again(self) -> None:
+        return
+
     def review_lines(self) -> None:
         return
 

@@ -17,6 +17,7 @@ from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
 from carousel.core.recall.orders import AHEAD_FRACTION, Lack
 from carousel.core.recall.visits import Visits
+from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 
 PACKING_FRACTION = 1 / 16  # of the buffer: if gaps on the nodes could waste more, they are packed
@@ -142,6 +143,15 @@ class Guarded(ABC):
     def _limited(self, drives: int) -> int:
         limit = self._context.catalog.site.drive_limit
         return drives if limit is None else min(limit, drives)
+
+    def can_read_more(self, campaign: int) -> bool:
+        """Whether it has files left on cartridges that may be mounted, or no plan has said yet."""
+        left = self.cartridges_left(self._queues.all[campaign])
+        return left is None or not self.closed.issuperset(left)
+
+    @abstractmethod
+    def cartridges_left(self, queue: TaskQueue) -> set[int] | None:
+        """Return those with files that it has yet to order, or None if that is not known yet."""
 
     def halted(self) -> frozenset[int]:
         """The campaigns with several inputs a task that can run none."""

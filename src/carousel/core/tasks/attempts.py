@@ -97,6 +97,7 @@ class TaskQueue(Backlog):
         self.slots = 0  # on the workers that can take its tasks, those briefly away included
         self.hosts = 0
         self.slot_weight = self.rank_weight = 1.0
+        self.is_weighed = False  # by the scheduler, so that dispatch leaves those two alone
         self.parties: Parties = ("",), ("", "")  # whose share of the slots it uses
         self.output_bytes = 0  # that its next attempt is expected to store, if a group must know
         self.load = 0  # its attempts that hold a slot or wait for one

@@ -134,9 +134,13 @@ class TaskQueues:
             self.all[campaign].awaited = nodes.get(campaign, [])
         self._awaiting = set(nodes)
 
-    def share_slots(self, campaign: int, slot_weight: float, rank_weight: float) -> None:
+    def share_slots(
+        self, campaign: int, slot_weight: float, rank_weight: float, *, lasting: bool = False
+    ) -> None:
+        """Unless the weights are `lasting`, dispatch weighs a request again by its priority."""
         queue = self.all[campaign]
         queue.slot_weight, queue.rank_weight = slot_weight, rank_weight
+        queue.is_weighed = lasting
 
     def start(self, queue: TaskQueue) -> None:
         queue.live, self.running[queue.id] = True, queue

@@ -55,7 +55,7 @@ def own_urgency(queue: TaskQueue) -> tuple[float, ...]:
 
 def rank_requests(queues: list[TaskQueue], requests: Mapping[int, TaskQueue]) -> None:
     """Weigh the requests among these by their priority. The plan weighs the other campaigns."""
-    if asking := [queue for queue in queues if queue.id in requests]:
+    if asking := [queue for queue in queues if queue.id in requests and not queue.is_weighed]:
         levels = sorted({queue.campaign.facts.priority for queue in queues})
         weights = {x: PRIORITY_FACTOR ** min(rank, MAX_RANK) for rank, x in enumerate(levels)}
         for queue in asking:

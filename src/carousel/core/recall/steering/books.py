@@ -64,7 +64,7 @@ class Books:
         return self._buffer.free_bytes - self.owed_bytes
 
     def is_booked(self, file: int) -> bool:
-        return self._buffer.counted_at[file] or file in self.owed_on
+        return file in self.owed_on or bool(self._buffer.counted_at[file])
 
     def unbooked(self, files: Iterable[int]) -> list[int]:
         counted, owed = self._buffer.counted_at, self.owed_on

@@ -335,7 +335,9 @@ class Drives:
         waiters = {need: None for need in waiters if need.is_live}
         turn = self._routes.pass_on(cartridge, mount.head, mount.turn, waiters, stay)
         is_same = turn and mount.turn and turn.owner is mount.turn.owner and not turn.is_sweep
-        return None if is_same and mount.turn and (mount.turn.blocked or mount.turn.skipped) else turn
+        return (
+            None if is_same and mount.turn and (mount.turn.blocked or mount.turn.skipped) else turn
+        )
 
     def _close(self, mount: Mount) -> None:
         self._visits.close(mount.visit)

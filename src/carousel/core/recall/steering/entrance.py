@@ -72,7 +72,10 @@ class PromisingEntrance(Entrance):
             return False
         size_bytes, most_bytes = int(sizes.sum()), PROMISED * self._buffer.room_bytes
         total_bytes = self._total_bytes(size_bytes, int(sizes.max(initial=0)))
-        if total_bytes > most_bytes or 2 * (self._by_party[queue.parties] + size_bytes) > most_bytes:
+        if (
+            total_bytes > most_bytes
+            or 2 * (self._by_party[queue.parties] + size_bytes) > most_bytes
+        ):
             return False
         more_bytes = total_bytes - steering.promised_bytes
         return not steering.guard or more_bytes <= steering.guard.headroom_bytes(more_bytes)

@@ -140,18 +140,18 @@ class Reading:
     def _sweep(self, turn: Turn) -> int | None:
         """Open tasks from the cursor on, up to a file that is owed or to an obstacle."""
         turn.rows = turn.rows or self._lay_out(turn)
-        (starts, files, *_), debts = turn.rows, self._books.debts[turn.cartridge]
-        file_at, count, turn.blocked = files.data, len(files), False
+        starts, file_at, numbers, tasks = (column.data for column in turn.rows)
+        debts, count, turn.blocked = self._books.debts[turn.cartridge], len(starts), False
         while (row := turn.cursor) < count:
             if row >= turn.looked_up:
                 turn.looked_up = row + LOOKED_UP[bool(turn.looked_up) and count > LOOKED_UP[1] * 4]
                 self._books.look_up(list(dict.fromkeys(file_at[row : turn.looked_up])))
-            file, end, turn.start = file_at[row], row + 1, starts.item(row)
+            file, end, turn.start = file_at[row], row + 1, starts[row]
             while end < count and file_at[end] == file:
                 end += 1
-            stopped = self._open_at(turn, file, row, end)
+            stopped = self._open_at(turn, file, numbers[row:end], tasks[row:end])
             is_due = file in debts and file not in turn.skipped
-            if is_due and any([self.carries(turn, need) for need in debts[file]]):
+            if is_due and any(self.carries(turn, need) for need in debts[file]):
                 turn.cursor, turn.is_through = row if stopped else end, False
                 return file
             if stopped:
@@ -162,12 +162,13 @@ class Reading:
         turn.is_through = True
         return None
 
-    def _open_at(self, turn: Turn, file: int, first: int, end: int) -> Refusal | None:
+    def _open_at(
+        self, turn: Turn, file: int, numbers: memoryview, tasks: memoryview
+    ) -> Refusal | None:
         """Open the tasks of these rows, which one file leads. Return what ends the sweep."""
         room, owner, stopped = self._room, turn.owner, None
-        _, _, numbers, tasks = turn.rows or ()
-        for row in range(first, end):
-            need, task = turn.campaigns[numbers.item(row)], tasks.item(row)
+        for number, task in zip(numbers, tasks, strict=True):
+            need = turn.campaigns[number]
             if not (need and self.waits(need, task, file)):
                 continue
             if need is not owner:

@@ -215,7 +215,11 @@ class Room:
 
     def may_pin(self, file: int) -> bool:
         """Return whether a drive may read the file in passing, for tasks that are not open."""
-        size, cap, pinned = self._files.size.item(file), self._scale.cap_bytes, self._books.pinned_bytes
+        size, cap, pinned = (
+            self._files.size.item(file),
+            self._scale.cap_bytes,
+            self._books.pinned_bytes,
+        )
         return (
             pinned + size <= (EARLY if self.has_requests() else EARLY_ALONE) * cap
             and self._ahead_bytes() + self.line.width_bytes + size <= IDLE * cap
@@ -335,10 +339,12 @@ class Room:
         guarded, total_bytes = self._guarded, 0
         if guarded.frozen and any(map(guarded.is_frozen, files)):
             return False
-        for file in files if guarded.guard else ():
-            if guarded.guard.is_new_and_early(file):
+        if not (guard := guarded.guard):
+            return True
+        for file in files:
+            if guard.is_new_and_early(file):
                 total_bytes += self._files.size.item(file)
-            if not guarded.guard.grant(file, total_bytes):
+            if not guard.grant(file, total_bytes):
                 return False
         return True
 
@@ -410,7 +416,10 @@ class Room:
                 need.order.passed = 0
         for _ in range(MAX_FOLLOWED):
             entry = self._next_in_line(refusal)
-            if not entry or 2 * need.unready_bytes > self.room_for(need) + self._books.unready_bytes:
+            if (
+                not entry
+                or 2 * need.unready_bytes > self.room_for(need) + self._books.unready_bytes
+            ):
                 return
             while found := self.try_open(*entry[1:], sponsor, welcome):
                 if found.cause not in (Cause.PINS, Cause.TURN):

@@ -48,7 +48,7 @@ class Routes:
             elders = []
 
         def order(cartridge: int) -> tuple[bool, float, int]:
-            is_alone = not any([it in callers[cartridge] for it in elders])
+            is_alone = not any(it in callers[cartridge] for it in elders)
             # Neighbouring tranches share cartridges, so they keep their order.
             last = cartridge if self._files.tranches else -volume[cartridge]
             return is_alone, rank.get(cartridge, math.inf), last
@@ -59,13 +59,13 @@ class Routes:
 
     def plan(self, need: Need, library: Library, may_have: MayHave) -> Turn | None:
         """Return debts that are worth a mount, or the route's next cartridge, or any debts."""
-        found = self._collect(need, may_have, self._turns.is_quick(need))
-        found = found or self._follow_route(need, library, may_have)
+        turn = self._collect(need, may_have, self._turns.is_quick(need))
+        found = turn or self._follow_route(need, library, may_have)
         if isinstance(found, Turn):
             return found
         need.refusal = found or need.refusal
         is_out_of_turn = found and found.cause in (Cause.PINS, Cause.TURN)
-        if found and is_out_of_turn and not any([may_have(need, it) for it in need.owed]):
+        if found and is_out_of_turn and not any(may_have(need, it) for it in need.owed):
             self._room.follow_line(need, found)
         return self._collect(need, may_have, is_pressed=True)
 

@@ -7,7 +7,7 @@ from itertools import islice
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
-from carousel.core.buffer.store import ORDERED, Copy
+from carousel.core.buffer.store import ORDERED
 from carousel.core.catalog.bulk import among
 from carousel.core.catalog.claims import priority_for_slots
 from carousel.core.context import Context
@@ -34,9 +34,9 @@ from carousel.core.recall.steering.scouts import Scouts
 from carousel.core.recall.steering.shares import Shares
 from carousel.core.recall.steering.turns import MAX_LEVELS, URGENT, Turns
 from carousel.core.recall.visits import Visit, Visits
-from carousel.protocol.tape import Read
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.tape import Read
 from carousel.protocol.worker import Result
 
 WOKEN = 4  # campaigns without a turn that are tried again when room has come
@@ -177,8 +177,19 @@ class Steering(Guarded):
             if self._files.largest_bytes > largest_bytes:
                 files = campaign.claimed_inputs()
                 unread = ~self._buffer.counted[files]
-                largest_bytes = int(self._files.size[files].max(initial=largest_bytes, where=unread))
+                largest_bytes = int(
+                    self._files.size[files].max(initial=largest_bytes, where=unread)
+                )
         return largest_bytes
+
+    def cartridges_left(self, queue: TaskQueue) -> set[int] | None:
+        need, campaign = self.books.needs.get(queue.id), queue.campaign
+        if not (need and need.index):
+            return None if queue.open_tasks and queue.live else set()
+        if len(campaign.tasks.inputs) > self._context.settings.portions.files:
+            return need.stops.keys() | need.owed.keys()
+        files = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == 0))
+        return set(self._media.cartridges(files[~self._buffer.counted[files]]).tolist())
 
     # What happens elsewhere.
 
@@ -315,7 +326,7 @@ class Steering(Guarded):
         return reads
 
     def _wake_some(self) -> None:
-        """Try campaigns without a turn again: all if a limit has changed, a few if room has come."""
+        """Wake campaigns without a turn: all if a limit has changed, a few if room has come."""
         turns, now = self.turns, self._context.now
         if not turns.sleeping:
             return
@@ -400,8 +411,10 @@ class Steering(Guarded):
         levels = {level: number for number, level in enumerate(sorted(set(priorities)))}
         for queue, priority in zip(queues, priorities, strict=True):
             is_pressed = queue.id in needs and needs[queue.id].pressed
-            weight = float(URGENT ** min(len(levels) if is_pressed else levels[priority], MAX_LEVELS))
-            self._queues.share_slots(queue.id, weight, weight)
+            weight = float(
+                URGENT ** min(len(levels) if is_pressed else levels[priority], MAX_LEVELS)
+            )
+            self._queues.share_slots(queue.id, weight, weight, lasting=is_pressed)
 
     def _note_lack(self) -> None:
         mounts = self.visitors.mounts.values()
@@ -445,6 +458,6 @@ class Steering(Guarded):
         if first and (need := self.books.needs.get(first[0].id)) and need.linked:
             yield from [(need, first[1])] * (not need.queue.stalled)
         for need in self.books.linked:
-            is_free = not (need.queue.stalled or need.refusal and need.refusal.whose is not need)
+            is_free = not (need.queue.stalled or (need.refusal and need.refusal.whose is not need))
             if is_free and need.queue.id in self._queues.booked and (its := first_of(need)):
                 yield need, its[1]
