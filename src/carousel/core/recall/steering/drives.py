@@ -163,7 +163,8 @@ class Drives:
         self._tries -= 1
         turn = self._routes.plan(need, library, partial(self._may_have, library))
         if turn and (mount := self._on.get(turn.cartridge)) and mount.visit.more:
-            self._take_over(mount, turn)
+            if not self._take_over(mount, turn):
+                self._turns.rest(need, library)
             return None
         if not (turn and (mount := self._begin(turn))):
             self._turns.rest(need, library)
@@ -359,11 +360,19 @@ class Drives:
             start = int(self._media.positions(files, visit.cartridge).min())
             mount.turn.start, mount.turn.is_through = start, False
 
-    def _take_over(self, mount: Mount, turn: Turn) -> None:
-        self._take_back(mount, keep=turn.owner)
+    def _take_over(self, mount: Mount, turn: Turn) -> bool:
+        """Return False if the drive waits for room, and this turn would only wait too."""
+        reads = list[Read]()
+        if mount.is_parked:
+            if self._fill(mount, turn, reads) and not reads:
+                return False
+            self._visits.order(mount.visit, reads)
+        else:
+            self._take_back(mount, keep=turn.owner)
         self._end_turn(mount)
         self._begin_turn(mount, turn)
         self._feed(mount)
+        return True
 
     # Cuts.
 

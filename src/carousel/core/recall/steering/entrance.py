@@ -39,6 +39,15 @@ class PromisingEntrance(Entrance):
         self._by_party, self._sizes = Counter[object](), Counter[int]()
         self._promised_bytes = 0
         super().__init__(context, parts[:2], replan, is_planning)
+        self._steering.awaits_line = self._awaits_line
+
+    def _awaits_line(self) -> bool:
+        """Sweeps that began all over the archive would each be a front of the newcomer's."""
+        if not (self._is_planning() or self.indexing or self._news or self._unindexed):
+            return False
+        waiting = (self._queues.all[it] for it in self._queues.seats - self._queues.swept.keys())
+        large = (it for it in waiting if not self.is_request(it.campaign.tasks))
+        return any(self.waits(it) and it.id not in self.left_out for it in large)
 
     def _is_small(self, queue: TaskQueue) -> bool:
         if stays_single(queue):  # it needs a seat only for the sake of the cap's split

@@ -40,6 +40,11 @@ def draw(plan: Proof) -> Line:
     turns = sorting_order(fallback.campaign).astype(np.int32)
     parts = np.split(turns, run_starts(fallback.campaign[turns])[1:])
     orders = {fallback.campaign.item(its[0]): (fallback.task[its], its) for its in parts}
+    for want in (want for want in plan.demand.wants if want.campaign in orders):
+        (tasks, its), is_left = orders[want.campaign], want.open.copy()
+        is_left[tasks] = False  # the tasks with one input come last
+        left = np.flatnonzero(is_left).astype(np.int32)
+        orders[want.campaign] = np.r_[tasks, left], np.r_[its, left * 0 + len(turns)]
     return Line(fallback.need_bytes - fallback.promised_bytes, orders, rank)
 
 

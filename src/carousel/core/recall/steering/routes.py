@@ -37,6 +37,7 @@ class Routes:
     ) -> None:
         self._files, self._media, self._scale = context.catalog.files, media, scale
         self._books, self._room, self._turns, self._reading = rules
+        self.awaits_line = False  # a linked production is about to come in, and change the routes
         self.resume: dict[int, int] = {}  # cartridge: where its last sweep was interrupted
 
     def lay(self, need: Need) -> None:
@@ -75,7 +76,7 @@ class Routes:
         self, need: Need, library: Library, may_have: MayHave
     ) -> Turn | Refusal | None:
         """A stop at which a sharer is in the way goes to the route's end."""
-        if not (route := need.routes.get(library)):
+        if not (route := need.routes.get(library)) or (self.awaits_line and not need.is_request):
             return None
         if (need.has_opened or need.backlog_bytes) and not self._reading.may_sweep(need):
             return Refusal(Cause.ROOM, need)

@@ -72,6 +72,7 @@ class Steering(Guarded):
         self._is_resumed = False  # an earlier leader's half-read tasks are open again
         self._rescued: object = None  # how things stood when the way out was last sought
         self._wants_a_plan = False
+        self.awaits_line: Callable[[], bool] = lambda: False
 
     # For the replanner.
 
@@ -296,6 +297,7 @@ class Steering(Guarded):
             self._is_stirred = False
             self._orders.begin_step()
             self._note_closed()
+            self._routes.awaits_line = self.awaits_line()
             self.room.begin_step()
             self._resume_half_read()
             if is_tick:
