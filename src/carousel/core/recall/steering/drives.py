@@ -83,9 +83,9 @@ class Drives:
         self._turns.recheck = True
         if self._on.get(cartridge := mount.visit.cartridge) is mount:
             del self._on[cartridge]
-            others = dict.fromkeys(islice(self._turns.sleeping, TRIES))
-            for need in self._waiters.pop(cartridge, {}) | others:
-                if not need.tickets and (cartridge in need.stops or cartridge in need.owed):
+            for need in self._waiters.pop(cartridge, {}):
+                has_ticket = mount.visit.library in need.tickets
+                if not has_ticket and (cartridge in need.stops or cartridge in need.owed):
                     self._turns.wake(need)
 
     def _adopt(self, visit: Visit) -> None:
@@ -96,8 +96,11 @@ class Drives:
         if visit.id in self._visits.feeding:
             visit.more, mount.look_at = True, self._context.now
 
-    def is_in_use(self, cartridge: int) -> bool:
-        return cartridge in self._on
+    def waits_for(self, need: Need, cartridge: int) -> bool:
+        """If the cartridge is in use, have the campaign woken when it is free, and return True."""
+        if is_in_use := cartridge in self._on:
+            self._waiters[cartridge][need] = None
+        return is_in_use
 
     def is_due(self) -> bool:
         """Return whether a step has anything to decide."""
@@ -178,15 +181,11 @@ class Drives:
         if not (mount := self._on.get(cartridge)):
             return True
         turns, turn = self._turns, mount.turn
-        if turn and turn.owner is need:
-            return False
-        if turn and mount.visit.mounted:
+        if turn and turn.owner is not need and mount.visit.mounted:
             takes = self._has_read(mount) and turns.is_quick(need)
             if mount.is_parked or (takes and turns.may_cut(need, turn.owner)):
                 return True
-        if len(self._waiters[cartridge]) < TRIES**2:
-            self._waiters[cartridge][need] = None
-        return False
+        return not self.waits_for(need, cartridge)
 
     # One visit.
 
@@ -333,7 +332,7 @@ class Drives:
         if cartridge in self._unusable or mount.visit.failed:
             return None
         waiters = self._waiters.get(cartridge, {})
-        waiters = {need: None for need in waiters if need.is_live}
+        waiters = {need: None for need in islice(waiters, TRIES**2) if need.is_live}
         turn = self._routes.pass_on(cartridge, mount.head, mount.turn, waiters, stay)
         is_same = turn and mount.turn and turn.owner is mount.turn.owner and not turn.is_sweep
         return (

@@ -248,10 +248,11 @@ class Room:
         cap, pinned = self._scale.cap_bytes, self._books.pinned_bytes
         left, ceiling = min(self.shared_bytes(need), self.shared_bytes(other)), FITS
         if need.is_request and not need.queue.stalled:
-            share = max(need.party.share, LEAST_SHARE)
-            left += EXCESS * max(0, need.party.lent_bytes - share * cap)
-            outranks = (need.priority + need.pressed) > (other.priority + other.pressed)
-            ceiling = TOP if outranks else CEILING
+            if need.priority + need.pressed > other.priority + other.pressed:
+                ceiling = TOP
+            else:
+                share_bytes = max(need.party.share, LEAST_SHARE) * cap
+                left, ceiling = left + EXCESS * max(0, need.party.lent_bytes - share_bytes), CEILING
         most = PINNED_ROOMY if self.free_bytes > ROOMY * cap else PINNED
         if ceiling < TOP and other.linked and pinned + left > most * cap:
             return False

@@ -231,7 +231,7 @@ class Steering(Guarded):
 
     def _wants_a_drive(self, need: Need, cartridge: int) -> None:
         has_ticket = self._libraries.of(cartridge) in need.tickets
-        if not (has_ticket or self.visitors.is_in_use(cartridge)) and need.index:
+        if need.index and not (has_ticket or self.visitors.waits_for(need, cartridge)):
             self.turns.wake(need)
 
     # A step.
