@@ -6,6 +6,7 @@ lead      an input at which a passing drive opens the task
 stop      a campaign's leads on one cartridge
 linked    a campaign that has tasks with several inputs
 pin       a booked file that an unopened task of a linked campaign reads
+hub       a debt that does not lead, and that many unopened tasks read
 line      the guard's order of the linked tasks; its head is the first unopened one
 sponsor   the campaign for which a task was opened, which need not be its own
 guest     a pin that was made for a request, by relief or in passing; not charged to a sweep

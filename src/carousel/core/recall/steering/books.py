@@ -20,6 +20,7 @@ from carousel.core.recall.media import Media
 from carousel.core.recall.steering.needs import OPEN, OUT, WAITING, Need, Party
 from carousel.core.tasks.queues import TaskQueues
 
+HUB_READERS, HUB = 16, 1 / 16  # a hub has so many unopened readers, with so much of the cap
 MAX_OWED_AGAIN = 2**14  # lost inputs of open tasks. If more are lost at once, their tasks close
 
 
@@ -48,6 +49,7 @@ class Books:
         self.owed_on: dict[int, int] = {}  # debt: its cartridge
         self.owed_bytes = self.pinned_bytes = 0
         self.fronts: set[int] = set()  # debts that are leads
+        self.hubs: dict[int, set[int]] = defaultdict(set)  # by cartridge: debts that many wait for
         self.pins: dict[int, list[Need]] = {}  # file: the campaigns with unopened readers
         self.old_pins: deque[tuple[float, int]] = deque()  # since when, and which file
         self.guests: set[int] = set()
@@ -174,6 +176,8 @@ class Books:
                 if sponsor is not need:
                     self.owe(file, sponsor, weight / len(missing))
             self._note_fronts(need, task, missing)
+            for file in new if need.pins else ():
+                self._note_hub(need, file, weight)
         self._open_the_booked(new, sponsor)
 
     def pin(self, file: int, sponsor: Need, gain: float) -> None:
@@ -181,6 +185,13 @@ class Books:
         self._book(file, sponsor, as_guest=True)
         self.owe(file, sponsor, gain)
         self._open_the_booked([file], sponsor)
+
+    def _note_hub(self, need: Need, file: int, weight: float) -> None:
+        """A much-read file is owed at once for all the tasks that will wait for it."""
+        readers, is_minor = need.pins.get(file, 0), file not in self.fronts
+        if readers >= HUB_READERS and is_minor and readers * weight > HUB * self._buffer.room_bytes:
+            self.hubs[self.owed_on[file]].add(file)
+            self.owe(file, need, HUB * self._buffer.room_bytes)
 
     def _note_fronts(self, need: Need, task: int, debts: list[int]) -> None:
         campaign, leads = need.queue.campaign, set(debts)
@@ -287,6 +298,8 @@ class Books:
         cartridge = self.owed_on.pop(file)
         self.owed_bytes -= self._files.size.item(file)
         self.fronts.discard(file)
+        if cartridge in self.hubs:
+            self.hubs[cartridge].discard(file)
         for need in self.debts[cartridge].pop(file):
             del need.owed[cartridge][file]
             if not need.owed[cartridge]:

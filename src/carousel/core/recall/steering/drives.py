@@ -388,10 +388,10 @@ class Drives:
                 break
             if mount := self._serve(first[0], library):
                 mount.latest = self._cut_at(victim) + WAIT * self._waste_s(victim)
-                self._make_way(library)
+                self._make_way(library, victim)
         self._make_way(library)
 
-    def _make_way(self, library: Library) -> None:
+    def _make_way(self, library: Library, known: Mount | None = None) -> None:
         """Cut a sweep short for each visit too many that would get its drive too late."""
         if (excess := -self._spare(library)) <= 0:
             return
@@ -401,8 +401,9 @@ class Drives:
         for mount in waiting[-excess:]:
             if ends and ends[0] <= mount.latest:
                 ends.pop(0)
-            elif mount.turn and (victim := self._victim(mount.turn.owner, library)):
+            elif victim := known or (mount.turn and self._victim(mount.turn.owner, library)):
                 self._cut(victim)
+                known = None
 
     def _free_at(self, mount: Mount) -> float:
         """Return when the drive should be free. That is unknown for a sweep."""

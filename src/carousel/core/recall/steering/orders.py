@@ -18,7 +18,7 @@ from carousel.core.recall.visits import FEW_READS, Visit, Visits
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import Read
 
-START_FRACTION = 1 / 4  # of the cap: the most that all drives' least orders take
+START_FRACTION = 1 / 4  # of the cap, or twice that of the free room: for all drives' least orders
 
 
 class Orders:
@@ -42,7 +42,8 @@ class Orders:
     def size_up(self, visit: Visit, *, short: bool) -> None:
         """Set how much the visit keeps on order. That is `short` if it may soon be taken back."""
         scale, timing = self._scale, visit.library.timing or self._scale.timing
-        self._start_bytes = START_FRACTION * scale.cap_bytes / scale.drives
+        room_bytes = max(scale.cap_bytes, 2 * self._books.free_bytes)
+        self._start_bytes = START_FRACTION * room_bytes / scale.drives
         least_bytes = max(short_order_bytes(timing), mount_rule.least_order_bytes(timing))
         self._ahead_bytes = least_bytes = min(least_bytes, self._start_bytes)
         if timing.mount_rule or (visit.mounted and not short):

@@ -77,7 +77,9 @@ class Reading:
         return not need.parked and free_bytes > 0 and not self._room.is_full(need, 1 / 2)
 
     def next_file(self, turn: Turn, head: int) -> int | None:
-        """Return the sweep's next file, or else the owner's next debt."""
+        """Return a hub, or the sweep's next file, or else the owner's next debt."""
+        if (hubs := self._books.hubs.get(turn.cartridge)) and (hubs := hubs - turn.skipped):
+            return self.in_order(np.array(sorted(hubs)), turn.cartridge, head).item(0)
         if turn.is_sweep and (file := self._sweep(turn)) is not None:
             return file
         owed = turn.owner.owed.get(turn.cartridge, {})
@@ -152,8 +154,9 @@ class Reading:
             stopped = self._open_at(turn, file, numbers[row:end], tasks[row:end])
             is_due = file in debts and file not in turn.skipped
             if is_due and any(self.carries(turn, need) for need in debts[file]):
-                turn.cursor, turn.is_through = row if stopped else end, False
-                return file
+                hubs = self._books.hubs.get(turn.cartridge, set()) - turn.skipped
+                turn.cursor, turn.is_through = row if stopped or hubs else end, False
+                return min(hubs, default=file)
             if stopped:
                 turn.blocked, turn.is_through = stopped.cause is Cause.ROOM, False
                 turn.owner.refusal = stopped

@@ -14,7 +14,7 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import Demand, Ints, Want, distinct
 from carousel.core.plan.guard import Fallback, Guard
 from carousel.core.plan.proof import Proof, prove
-from carousel.core.recall.guarded import Guarded
+from carousel.core.recall.guarded import PACKING_FRACTION, Guarded
 from carousel.core.recall.media import Media
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.report import Cause
@@ -299,6 +299,7 @@ class Steering(Guarded):
             self._note_closed()
             self._routes.awaits_line = self.awaits_line()
             self.room.begin_step()
+            self._pack()
             self._resume_half_read()
             if is_tick:
                 self._tick()
@@ -316,6 +317,12 @@ class Steering(Guarded):
             self._find_the_way_out()
         if self.turns.sleeping or visits.open or self.room.busy:
             self._context.wake(self._tick_at)
+
+    def _pack(self) -> None:
+        """Packing leaves the emptier nodes without traffic, so it waits until room is short."""
+        gap_bytes, cap_bytes = self.plan.gap_bytes if self.plan else 0, self.scale.cap_bytes
+        is_short = self._buffer.free_bytes < cap_bytes / 4 + gap_bytes
+        self._buffer.pack(is_short and gap_bytes > PACKING_FRACTION * cap_bytes)
 
     def _scouting(self) -> list[Need]:
         needs = (self.books.needs.get(number) for number in self._queues.troubled)
