@@ -128,6 +128,10 @@ class Entrance(ABC):
         seated = (self._queues.all[campaign] for campaign in sorted(self._queues.seats))
         return [queue for queue in seated if self.waits(queue) and not stays_single(queue)]
 
+    def lacks_room(self, queue: TaskQueue) -> bool:
+        """Whether it waits for a seat, or for its group, which no plan changes."""
+        return self.is_crowded_out(queue)
+
     def is_crowded_out(self, queue: TaskQueue) -> bool:
         """Whether it waits for other campaigns to end. Any other wait may be over in a moment."""
         return self._awaits_its_turn(queue) or (self.waits(queue) and self.lacks_a_seat(queue))
