@@ -43,8 +43,17 @@ class Layout:
     """
 
     def __init__(
-        self, counts: Ints, inputs: Ints, size: Ints, cartridge: Ints, on_disk: Flags, count: int
+        self,
+        counts: Ints,
+        inputs: Ints,
+        size: Ints,
+        cartridge: Ints,
+        on_disk: Flags,
+        count: int,
+        usual_bytes: float = 0,
     ) -> None:
+        """A cartridge is taken to hold `usual_bytes`, if the tasks read less there."""
+        self._usual_bytes = usual_bytes
         self._inputs, self._size, self._count = inputs, size + 1.0, count
         self._starts = np.cumsum(counts) - counts
         self._task = task = repeated(np.arange(len(counts), dtype=np.int32), counts)
@@ -106,7 +115,8 @@ class Layout:
         home, away, pairs = heaviest(weight)
         strong = _strong(pairs[away], np.bincount(home, minlength=count))
         # A good part of a cartridge is no stray, even if only one task reads it.
-        bulky = 2 * MINOR_FACTOR * weight > np.bincount(cartridge, weight)[cartridge]
+        held = np.maximum(np.bincount(cartridge, weight), self._usual_bytes)
+        bulky = 2 * MINOR_FACTOR * weight > held[cartridge]
         strong = np.union1d(strong, pairs[away & bulky])
         tied = np.bincount(task, weight * (np.isin(pairs, strong) | ~away))
         # The heaviest input may itself be a stray. Then another has more of the task beside it.

@@ -70,7 +70,10 @@ class Index:
         return list(compress(inputs, self.leading.data[first : first + len(inputs)]))
 
 
-def make_index(tasks: TaskBatch, is_open: Flags, size: Ints, places: Places) -> Index:
+def make_index(
+    tasks: TaskBatch, is_open: Flags, size: Ints, places: Places, usual_bytes: float
+) -> Index:
+    """A cartridge holds `usual_bytes` on average."""
     if tasks.single:
         return Index(tasks.count, Stops(tasks.inputs, None, is_open, size, places))
     counts, inputs = np.diff(tasks.offsets), tasks.inputs
@@ -81,7 +84,7 @@ def make_index(tasks: TaskBatch, is_open: Flags, size: Ints, places: Places) -> 
     of_file = np.empty(len(files), np.int32)
     of_file[numbers] = cartridge
     nothing = np.zeros(len(files), np.bool_)
-    layout = Layout(counts, numbers, size[files], of_file, nothing, len(cartridges))
+    layout = Layout(counts, numbers, size[files], of_file, nothing, len(cartridges), usual_bytes)
     lead_files, lead_tasks = _leads(layout, tasks, task, numbers)
     home = np.empty(tasks.count, np.int32)
     home[lead_tasks[::-1]] = places(lead_files[::-1])

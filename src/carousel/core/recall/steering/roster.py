@@ -132,15 +132,18 @@ class Roster:
         """Return the cost on the loop, in inputs."""
         campaign, size = need.queue.campaign, self._files.size
         tasks, state = campaign.tasks.head(campaign.tasks.count), campaign.state
+        usual_bytes = self._files.total_bytes / len(self._files.cartridge_names)
         if len(tasks.inputs) <= INPUTS_PER_STEP:
-            self._indexed(need, make_index(tasks, state == 0, size, self._media.cartridges))
+            self._indexed(
+                need, make_index(tasks, state == 0, size, self._media.cartridges, usual_bytes)
+            )
             return len(tasks.inputs) + LIST_INPUTS
         media = copy(self._media)
         media.detours = media.detours.copy()
         self._indexing.add(need)
         # A task that is opened again meanwhile has the campaign indexed once more.
         self._context.run(
-            lambda: make_index(tasks, state == 0, size, media.cartridges),
+            lambda: make_index(tasks, state == 0, size, media.cartridges, usual_bytes),
             partial(self._indexed, need),
         )
         return 0
