@@ -424,12 +424,7 @@ class Scheduler(Observed):
             case r.Closed():
                 self._retire(self.queues.all[record.campaign])
             case r.TasksAdded():
-                self.workforce.recount()
-                if (queue := self.queues.all[record.campaign]).campaign.single:  # or it was planned
-                    self._changed(queue)
-                elif self.steering:
-                    self._relist([queue])
-                self.media.check_again()
+                self._tasks_added(self.queues.all[record.campaign])
             case r.Settled():
                 self.buffer.heated()
                 self._returned([])
@@ -476,6 +471,14 @@ class Scheduler(Observed):
                 self.visits.spare_the_others(record.library)
             case r.HostDrained():
                 self.workforce.review_host(record.host)
+
+    def _tasks_added(self, queue: TaskQueue) -> None:
+        self.workforce.recount()
+        if queue.campaign.single:  # or it was planned
+            self._changed(queue)
+        elif self.steering:
+            self._relist([queue])
+        self.media.check_again()
 
     def _step_grew(self, record: r.TasksFormed | r.TasksRepeated | r.Growing) -> None:
         queue = self.queues.all[record.campaign]

@@ -42,6 +42,7 @@ class SteeringReport:
         self._books, self._room = steering.books, steering.room
         self._idle: dict[TaskQueue, float] = {}  # this and the next have the most first
         self._holders: list[TaskQueue] = []
+        self._is_quiet = False
         self._ranked_until = -math.inf
 
     def is_queued(self, queue: TaskQueue) -> bool:
@@ -136,7 +137,8 @@ class SteeringReport:
             return []
         if other is not need:
             cause = Cause.SHARER if refusal.cause is Cause.ROOM else refusal.cause
-            return [Obstacle(cause, [other.queue], total=not queue.at_work)]
+            self._rank()  # while others free room, the files that the two share may come to fit
+            return [Obstacle(cause, [other.queue], total=self._is_quiet)]
         if self._room.is_backed_up(need, 1 / 2):
             if 2 * need.backlog_bytes > need.account.backlog_bytes:
                 return [Obstacle(Cause.SLOTS)]
@@ -173,6 +175,7 @@ class SteeringReport:
             return
         needs = sorted(self._room.busy, key=lambda it: -it.opened_bytes - it.pinned_bytes)
         self._ranked_until = now + len(needs) // CAMPAIGNS_PER_RANKING_S
+        self._is_quiet = self._steering.quiet
         self._holders = [need.queue for need in needs if need.is_live]
         kept = ((it, self._idle_bytes(it)) for it in self._holders)
         self._idle = dict(sorted([it for it in kept if it[1]], key=lambda it: -it[1]))
