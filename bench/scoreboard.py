@@ -4,6 +4,7 @@
     scoreboard.py weeks --seeds 1 2 --policy OLD/.venv/bin/carousel --label old
     scoreboard.py weeks --seeds 1 2 --beside old
     scoreboard.py sites --seeds 10000 10001 --choice
+    scoreboard.py crowds --with serpentine rules
 
 A name is a workload or one of the sets: weeks, sites, corners, crowds, hard and public. A policy
 is a model's script or a `carousel` command. Scenarios and results stay in the work folder, and a
@@ -17,6 +18,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -27,6 +29,7 @@ import corners
 import crowd
 import crowd2
 import hard
+import polars as pl
 import workloads
 from week import BENCH, CALM, Run, output_of, play, scores
 
@@ -41,21 +44,38 @@ SETS = {
 }
 SCRIPTS = {name: script for members in SETS.values() for name, script in members.items()}
 SMALLER = {"hard.py": ["--files=100000"], "workloads.py": ["--files=100000", "--cartridges=1200"]}
-CHOICE = 'keep_for = "started"'
+WRAP_S = 170  # to read one wrap. LTO-7 to 9 take 160 to 180 s
+VARIANTS = {  # the table that each changes, and the keys that it adds
+    "choice": ("[buffer]", 'keep_for = "started"'),
+    "serpentine": ("[library]", "wraps = {wraps}\ncartridge_bytes = {cartridge_bytes}"),
+    "rules": ("[library]", "mount_age_s = 3600\nothers_mount_s = 1800"),
+    "reorders": ("[library]", "reorders = true"),
+}
 Figures = dict[str, float]
 
 
-def scenario(args: argparse.Namespace, name: str, seed: int, calm: bool, choice: bool) -> Path:
+def varied(plain: Path, variants: list[str]) -> str:
+    """Returns the text of a scenario, with the keys of these variants added."""
+    spec = (plain / "scenario.toml").read_text()
+    library = tomllib.loads(spec)["library"]
+    files = pl.read_parquet(plain / library["inventory"], columns=["position", "size"])
+    size = (files["position"] + files["size"]).max()
+    wraps = 4 * max(1, round(size / library["drive_bytes_per_s"] / WRAP_S / 4))
+    for table, keys in map(VARIANTS.get, variants):
+        spec = spec.replace(table, f"{table}\n{keys.format(wraps=wraps, cartridge_bytes=size)}")
+    return spec
+
+
+def scenario(args: argparse.Namespace, name: str, seed: int, calm: bool, variants: list) -> Path:
     """Returns the scenario's folder, which is generated at its first use."""
-    folder = args.work / "-".join([name, str(seed), *["calm"] * calm, *["choice"] * choice])
+    folder = args.work / "-".join([name, str(seed), *["calm"] * calm, *variants])
     if not folder.exists():
         draft, script = Path(tempfile.mkdtemp(dir=args.work)), SCRIPTS[name]
-        if choice:
-            plain = scenario(args, name, seed, calm, choice=False)
+        if variants:
+            plain = scenario(args, name, seed, calm, [])
             for path in (*plain.glob("*.parquet"), *plain.glob("facts.json")):
                 (draft / path.name).hardlink_to(path)
-            spec = (plain / "scenario.toml").read_text()
-            (draft / "scenario.toml").write_text(spec.replace("[buffer]", f"[buffer]\n{CHOICE}"))
+            (draft / "scenario.toml").write_text(varied(plain, variants))
         else:
             options = [f"--seed={seed}", *SMALLER.get(script, []), *CALM * calm]
             output_of(sys.executable, BENCH / script, *[name] * (name != "site"), draft, *options)
@@ -68,7 +88,7 @@ def scenario(args: argparse.Namespace, name: str, seed: int, calm: bool, choice:
 
 def result(args: argparse.Namespace, name: str, seed: int, calm: bool) -> Run | None:
     """Returns the policy's run, or None if the policy failed or ran out of time."""
-    folder = scenario(args, name, seed, calm, args.choice)
+    folder = scenario(args, name, seed, calm, args.variants)
     path = folder / f"{args.label}.json"
     if args.label and path.exists():
         return json.loads(path.read_text())
@@ -96,8 +116,10 @@ def figures(run: Run, calm: Run | None) -> Figures:
 
 
 def earlier(args: argparse.Namespace, name: str, seed: int) -> Figures:
-    """Returns the figures that are kept under the label `--beside`, for the plain scenario."""
-    paths = [args.work / f"{name}-{seed}{kind}" / f"{args.beside}.json" for kind in ("", "-calm")]
+    """Returns the figures that are kept under the label `--beside`, on the same tape."""
+    tape = "".join(f"-{variant}" for variant in args.variants if variant != "choice")
+    folders = (args.work / f"{name}-{seed}{kind}{tape}" for kind in ("", "-calm"))
+    paths = [folder / f"{args.beside}.json" for folder in folders]
     run, calm = (json.loads(path.read_text()) if path.exists() else None for path in paths)
     return figures(run, calm) if run else {}
 
@@ -125,7 +147,8 @@ def main() -> int:
     parser.add_argument("--policy", type=Path, default=BENCH / "model" / "one.py")
     parser.add_argument("--label", help="keep the results under this name")
     parser.add_argument("--beside", default="old", help="the label of the results to compare with")
-    parser.add_argument("--choice", action="store_true", help=f"the operator chose {CHOICE}")
+    parser.add_argument("--with", dest="variants", nargs="+", choices=VARIANTS, default=[])
+    parser.add_argument("--choice", dest="variants", action="append_const", const="choice")
     parser.add_argument("--timeout", type=float, default=900, help="seconds for one run")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--work", type=Path, default=Path(tempfile.gettempdir(), "carousel-scores"))
