@@ -9,13 +9,15 @@ import numpy as np
 import numpy.typing as npt
 
 from carousel.protocol.tape import Serpentine, Timing
-from carousel.protocol.travel import LOCATE_S, OTHER_WRAP_S, read_s, travel_s
+from carousel.protocol.travel import BANDS, read_s, travel_s
 
 Floats = npt.NDArray[np.float64]
 Ints = npt.NDArray[np.intp]
 
-BLOCK_RUNS = 128  # are ordered together, so the time grows only in step with the runs
+BLOCK_RUNS = 400  # at most are ordered together, so the time grows only in step with the runs
+JOIN_S = 9  # files form a run if the move between them takes no longer. Another wrap takes 11
 LEAST_GAIN = 0.01  # of a visit's time. For less, the order of position stays
+HOPEFUL = 1.05  # times the shortest first tour: a longer one is not improved
 TRIES = 3  # exchanges that a pass examines, for each run
 ROUNDING = 1e-6  # of the longest move
 
@@ -53,13 +55,12 @@ def _by_runs(
 ) -> Ints:
     """Order files that are sorted by position. Those from `ahead` on lie past the head."""
     gaps_s = travel_s(timing, ends[:-1], starts[1:], np.minimum)
-    apart = np.append(True, gaps_s > (LOCATE_S + OTHER_WRAP_S) / tape.time_scale)
+    apart = np.append(True, gaps_s > JOIN_S / tape.time_scale)
     apart[ahead : ahead + 1] = True
     firsts = np.flatnonzero(apart)
     counts = np.diff(firsts, append=len(starts))
     run_starts, run_ends = starts[firsts], ends[firsts + counts - 1]
-    turned = np.roll(np.arange(len(firsts)), -np.searchsorted(firsts, ahead))
-    blocks, tours = np.array_split(turned, -(-len(turned) // BLOCK_RUNS)), []
+    blocks, tours = _blocks(tape, run_starts, head), []
     for block in blocks:
         heads, targets = np.append(head, run_ends[block]), np.append(0, run_starts[block])
         cost = travel_s(timing, heads[:, None], targets, np.minimum)
@@ -73,9 +74,64 @@ def _by_runs(
     return np.arange(len(starts)) + shifts
 
 
+def _blocks(tape: Serpentine, starts: Floats, head: float) -> list[Ints]:
+    """Divide the runs into sets that are ordered one after another, from the head's band on."""
+    if len(starts) <= BLOCK_RUNS:
+        return [np.arange(len(starts))]
+    band_bytes = tape.wrap_bytes * tape.wraps / BANDS
+    bands = (starts // band_bytes - head // band_bytes) % BANDS
+    each = (np.flatnonzero(bands == band) for band in range(BANDS))
+    return [
+        block
+        for its in each
+        if len(its)
+        for block in np.array_split(its, -(-len(its) // BLOCK_RUNS))
+    ]
+
+
 def _tour(cost: Floats, laps: Floats) -> Ints:
-    """Return a short tour from stop 0. `cost[i, j]` is the move from stop i to stop j."""
-    return _improved(cost, np.argsort(laps, kind="stable"))
+    """Return a short tour from stop 0. `cost[i, j]` is the move from stop i to stop j.
+
+    One lap out and home suits small files, and an assignment suits all others.
+    """
+    tours = np.argsort(laps, kind="stable"), _assigned(cost)
+    most_s = HOPEFUL * min(_length_s(cost, tour) for tour in tours)
+    improved = (_improved(cost, tour) for tour in tours if _length_s(cost, tour) <= most_s)
+    return min(improved, key=lambda tour: _length_s(cost, tour))
+
+
+def _length_s(cost: Floats, tour: Ints) -> float:
+    return float(cost[tour, np.roll(tour, -1)].sum())
+
+
+def _assigned(cost: Floats) -> Ints:
+    """Give each stop its successor at the least cost in all, and join the cycles that result."""
+    from scipy.optimize import linear_sum_assignment  # slow to import
+
+    stops = np.arange(len(cost))
+    after: Ints = linear_sum_assignment(np.where(stops[:, None] == stops, np.inf, cost))[1]
+    cycles = _cycles(after)
+    while len(cycles) > 1:
+        cycles.sort(key=len, reverse=True)
+        smallest, now = cycles.pop(), cost[stops, after]
+        change = cost[smallest][:, after] + cost[:, after[smallest]].T - now - now[smallest, None]
+        change[:, smallest] = np.inf
+        row, other = divmod(int(change.argmin()), len(cost))
+        after[smallest[row]], after[other] = after[other], after[smallest[row]]
+        next(cycle for cycle in cycles if other in cycle).extend(smallest)
+    return np.array(_cycles(after)[0])
+
+
+def _cycles(after: Ints) -> list[list[int]]:
+    """Return the cycles of a permutation, each in its order. The first begins with 0."""
+    left, cycles = dict(enumerate(after.tolist())), list[list[int]]()
+    for stop in range(len(after)):
+        if stop in left:
+            cycles.append([])
+        while stop in left:
+            cycles[-1].append(stop)
+            stop = left.pop(stop)
+    return cycles
 
 
 def _improved(cost: Floats, tour: Ints) -> Ints:

@@ -5,7 +5,7 @@ import math
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import numpy as np
 import numpy.typing as npt
@@ -208,18 +208,26 @@ def load(folder: Path) -> Scenario:
     )
 
 
+def with_drive_figures(library: dict[str, Any]) -> dict[str, Any]:
+    """Return a library's keys, with its `drive` replaced by the figures that it stands for."""
+    given = dict(library)
+    if (kind := given.pop("drive", None)) is None:
+        return given
+    usual = {key: getattr(LibraryConfig(), key) for key in _KEYS_BESIDE_DRIVE}
+    return usual | DRIVE_KINDS[kind] | given
+
+
 def _fill_in_drives(document: Document) -> None:
-    """Replace each library's `drive` with the figures that it stands for."""
     tables: dict[Keys, object] = {("library",): document.data.get("library")}
     if isinstance(further := document.data.get("libraries"), dict):
         tables |= {("libraries", name): table for name, table in further.items()}
     for keys, table in tables.items():
         if isinstance(table, dict) and "drive" in table:
-            if (kind := str(table.pop("drive"))) not in DRIVE_KINDS:
+            if (kind := str(table["drive"])) not in DRIVE_KINDS:
                 cause = f"unknown drive {kind!r}; known: {', '.join(DRIVE_KINDS)}"
                 raise document.error((*keys, "drive"), cause)
-            usual = {key: getattr(LibraryConfig(), key) for key in _KEYS_BESIDE_DRIVE}
-            table |= usual | DRIVE_KINDS[kind] | table
+            table |= with_drive_figures(table)
+            del table["drive"]
 
 
 def _problems(spec: Spec) -> Iterable[tuple[str, int, str]]:
