@@ -569,7 +569,7 @@ class Policy(World):
             self.set_gates()
             if (file := self.next_file(visit)) is not None:
                 visit.waited_s = 0
-                travel_s = self.travel_s(self.position[file] - visit.head)
+                travel_s = self.travel_s(visit.head, file)
                 visit.head = self.position[file]
                 self.at(self.now + travel_s, self.begin_read, visit, file)
                 return

@@ -6,9 +6,10 @@ from itertools import islice
 from pathlib import Path
 
 from scheduler.drive_state import Claim, Turn, Visit
+from scheduler.price import knob
 from scheduler.state import OWED, TICK_S, TRIES, Campaign, State
 
-WAIT = 0.5  # of the drive time that a cut wastes: how long a visit waits to avoid the cut
+WAIT = knob('WAIT', 0.5)  # of the drive time that a cut wastes: how long a visit waits to avoid the cut
 LEVEL = 6  # mounts: at the end, the least difference between two cartridges that is worth a cut
 
 
@@ -21,11 +22,12 @@ class Cuts(State):
     def preempt(self) -> None:
         """Finds a drive for each claimant that may cut: one that is free soon, or by a cut."""
         while (c := self.claimant()) and c.group.queue[0][0] == Claim.CUTS:
-            if not (victim := self.victim(c)):
+            victim = self.victim(c)
+            if not (victim or (self.rule and self.queue_has_room())):
                 break
-            if turn := self.next_turn(c):
-                self.next_up.append(visit := self.choose(turn))
-                visit.latest = self.cut_at(victim) + WAIT * self.waste_s(victim)
+            if (turn := self.next_turn(c)) and (visit := self.choose(turn)):
+                self.next_up.append(visit)
+                visit.latest = self.cut_at(victim) + WAIT * self.waste_s(victim) if victim else 0
                 self.make_way(victim)
         self.make_way(None)
 
@@ -60,10 +62,10 @@ class Cuts(State):
         return chosen
 
     def cut_at(self, visit: Visit) -> float:
-        return max(visit.busy_until, self.now) + self.tape.visit_s(visit.head)
+        return max(visit.busy_until, self.now) + self.visit_s(visit.head)
 
     def waste_s(self, visit: Visit) -> float:
-        return 0 if visit.parked else self.tape.resume_s(visit.head)
+        return 0 if visit.parked else self.resume_s(visit.head)
 
     def cut(self, visit: Visit) -> None:
         visit.cut, visit.free_at = True, self.cut_at(visit)
@@ -89,8 +91,9 @@ class Cuts(State):
                 return
             for turn in (Turn(cartridge, c, sweep=True) for c in callers):
                 if self.next_file(turn, 0) is not None:
-                    self.next_up.append(self.choose(turn))
-                    self.cut(victim)
+                    if visit := self.choose(turn):
+                        self.next_up.append(visit)
+                        self.cut(victim)
                     break
 
     def wanted_by(self, cartridge: int) -> list[Campaign]:
@@ -106,4 +109,5 @@ class Cuts(State):
 
     def bytes_left(self, cartridge: int) -> int:
         claimed = (file for file in self.shelf[cartridge] if self.owners.get(file))
-        return sum(self.size[file] for file in claimed if self.state[file] <= OWED)
+        files = [file for file in claimed if self.state[file] <= OWED]
+        return self.work_bytes(files) if knob("TIME", 0) else sum(self.size[file] for file in files)

@@ -46,6 +46,7 @@ class CampaignTurns:
     drives: int = 0
     parked: int = 0  # of those, the drives that wait for room
     density: float = 1  # the part of the recent reads in its turns that were its own
+    slowness: float = 1  # how many times longer than streaming its own files take
     need_s: float = 0  # the time that it needs of all drives
     declared_s: float = 0  # its need when it arrived
     patience: float = 0
@@ -69,6 +70,9 @@ class Turn:
     sweep: bool
     cursor: int = 0  # a sweep's index into the cartridge's files
     wraps: bool = False  # the sweep goes on from the start when it reaches the end
+    path: deque[int] | None = None  # on serpentine tape: the sweep's next files, as it reads them
+    path_end: int = 0  # the index up to which those reach
+    debts: deque[int] = field(default_factory=deque)  # the owner's, as it reads them
     quick: bool = False  # it counts among its group's quick drives
     blocked: bool = False  # the sweep has stopped for lack of room
     carries: dict["Campaign", bool] = field(default_factory=dict)  # whose tasks it opens
@@ -80,6 +84,7 @@ class Visit:
     """A cartridge, from when it is chosen until its drive is free. It has one turn at a time."""
 
     turn: Turn
+    then: Turn | None = None  # a sweep that was ordered with it, and follows its turn
     drive: int = -1
     since: float = 0
     head: int = 0

@@ -6,67 +6,80 @@ from pathlib import Path
 
 from scheduler.cuts import Cuts
 from scheduler.drive_state import Turn, Visit
-from scheduler.price import Tape
+from scheduler.price import Price
 from scheduler.reading import Reading
 from scheduler.routes import Routes
 from scheduler.shares import Shares
+from scheduler.site_queue import SiteQueue
 from scheduler.state import OWED, READING, RETRY_S, STAGED, TICK_S
 
 
-class Drives(Shares, Routes, Reading, Cuts):
+class Drives(Shares, Routes, Reading, Cuts, Price, SiteQueue):
     def __init__(self, folder: Path) -> None:
         super().__init__(folder)
-        self.tape = Tape(self.library)
         self.visits: dict[int, Visit] = {}  # by cartridge
         self.mounted: dict[int, Visit] = {}  # by drive
         self.next_up: deque[Visit] = deque()  # chosen, and waiting for a drive that is free soon
-        self.idle = list(range(self.drives))
+        self.idle = dict.fromkeys(range(self.drives), 0.0)  # since when
+        self.woken: dict[int, float] = {}  # when other users next let go of an idle drive
 
     def assign_drives(self) -> None:
         if self.idle and (self.wanting or self.next_up):
-            for drive in [d for d in self.idle if self.drive_is_up(d)]:
+            for drive in [d for d in self.idle if self.drive_is_up(d) and self.is_free(d)]:
                 if not (visit := self.next_up.popleft() if self.next_up else self.next_visit()):
                     break
-                self.idle.remove(drive)
+                del self.idle[drive]
                 self.mount(drive, visit)
         if self.recheck:
             self.preempt()
             self.recheck = False
         self.level()
 
+    def is_free(self, drive: int) -> bool:
+        if (free_s := self.free_of_others(drive, self.idle[drive])) <= self.now + 1e-6:
+            return True
+        if self.woken.get(drive) != free_s:
+            self.woken[drive] = free_s
+            self.at(free_s, self.assign_drives)
+        return False
+
     def next_visit(self) -> Visit | None:
         while c := self.claimant():
             if turn := self.next_turn(c):
-                return self.choose(turn)
+                if visit := self.choose(turn):
+                    return visit
+                if not self.queue_has_room():
+                    break
         return None
 
-    def choose(self, turn: Turn) -> Visit:
+    def choose(self, turn: Turn) -> Visit | None:
+        """Returns the visit, unless the site keeps it waiting."""
         visit = self.visits[turn.cartridge] = Visit(turn)
         self.count_turn(turn, 1)
-        return visit
+        return None if self.waits_at_site(visit) else visit
 
     def mount(self, drive: int, visit: Visit) -> None:
         visit.drive, visit.since, self.mounted[drive] = drive, self.now, visit
         visit.busy_until = self.now + self.library["mount_s"]
+        self.queued.pop(visit, None)
         self.begin_turn(visit)
         self.at(visit.busy_until, self.advance, visit)
 
     def begin_turn(self, visit: Visit) -> None:
-        turn, at = visit.turn, self.position
+        turn = visit.turn
         self.read_early(turn)
         visit.has_read, visit.free_at, self.recheck = False, math.inf, True
-        if not turn.sweep:
-            files = turn.owner.owed.get(turn.cartridge, ())
-            order = sorted(files, key=lambda file: (at[file] < visit.head, at[file]))
-            reads_s = self.tape.visit_s(visit.head, [(at[f], self.size[f]) for f in order])
+        if not (turn.sweep or visit.then):
+            reads_s = self.visit_s(visit.head, self.debts_in_order(turn, visit.head))
             visit.free_at = max(visit.busy_until, self.now) + reads_s
 
     def end_turn(self, visit: Visit) -> None:
         self.unpark(visit)
         if (turn := visit.turn).sweep and not turn.quick:
             self.resume.pop(turn.cartridge, None)
-            if turn.cursor < len(self.shelf[turn.cartridge]):
-                self.resume[turn.cartridge] = turn.cursor
+            cursor = min(map(self.index.__getitem__, turn.path or ()), default=turn.cursor)
+            if cursor < len(self.shelf[turn.cartridge]):
+                self.resume[turn.cartridge] = cursor
         self.count_turn(turn, -1)
 
     def hand_over(self, visit: Visit, turn: Turn) -> None:
@@ -80,16 +93,17 @@ class Drives(Shares, Routes, Reading, Cuts):
         if self.drive_is_up(visit.drive) and not visit.cut:
             if (file := self.next_file(visit.turn, visit.head)) is None:
                 stay = len(self.next_up) <= self.ending
-                if turn := self.pass_on(visit, stay):
+                if turn := visit.then or self.pass_on(visit, stay):
+                    visit.then = None
                     self.hand_over(visit, turn)
                     file = self.next_file(turn, visit.head)
-                elif visit.turn.blocked and stay and self.park(visit):
+                elif visit.turn.blocked and stay and not self.rule and self.park(visit):
                     return
             if file is not None:
-                start = self.now + self.travel_s(self.position[file] - visit.head)
+                start = self.now + self.travel_s(visit.head, file)
                 self.recheck |= not visit.has_read
                 visit.has_read, visit.head, visit.nap_s = True, self.position[file], 0
-                visit.busy_until = start + self.size[file] / self.rate
+                visit.busy_until = start + self.size[file] / self.rate + self.timing.file_s
                 self.at(start, self.begin_read, visit, file)
                 return
         if visit.turn.sweep:
@@ -148,7 +162,7 @@ class Drives(Shares, Routes, Reading, Cuts):
     def unmounted(self, visit: Visit) -> None:
         del self.visits[visit.turn.cartridge], self.mounted[visit.drive]
         self.ending -= 1
-        self.idle.append(visit.drive)
+        self.idle[visit.drive] = self.now
         self.recheck = True
         for c in self.waiters.pop(visit.turn.cartridge, ()):
             if not c.ticket:

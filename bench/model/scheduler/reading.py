@@ -1,8 +1,12 @@
 """Which files a drive reads from its cartridge."""
 
+from collections import deque
+from collections.abc import Iterable
+from itertools import chain, islice
 from pathlib import Path
 
 from scheduler.drive_state import Turn
+from scheduler.price import knob
 from scheduler.routes import ERRAND
 from scheduler.state import TAPE, TRIES, Campaign, Obstacle, State
 
@@ -16,27 +20,97 @@ class Reading(State):
 
     def next_file(self, turn: Turn, head: int) -> int | None:
         """Returns the sweep's next file, or else the owner's nearest debt."""
-        if turn.sweep and (file := self.sweep(turn)) is not None:
+        if turn.sweep and (file := self.sweep(turn, head)) is not None:
             return file
         files, at = turn.owner.owed.get(turn.cartridge, {}), self.position
         if not files and turn.wraps and not turn.blocked and self.may_sweep(turn.owner):
             turn.cursor, turn.wraps = 0, False
-            return self.sweep(turn)
+            return self.sweep(turn, head)
+        if self.timing.serpentine:
+            return next(iter(self.debts_in_order(turn, head)), None)
         return min(files, key=lambda file: (at[file] < head, at[file]), default=None)
 
-    def sweep(self, turn: Turn) -> int | None:
+    def debts_in_order(self, turn: Turn, head: int) -> deque[int]:
+        files = turn.owner.owed.get(turn.cartridge, {})
+        while turn.debts and turn.debts[0] not in files:
+            turn.debts.popleft()
+        if len(files) > knob("REDO", 1.25) * len(turn.debts):
+            turn.debts = deque(self.in_order(files, head))
+        return turn.debts
+
+    def lay_path(self, turn: Turn, head: int) -> None:
+        """Orders all files that the sweep wants, or if some are linked, the next few."""
+        if knob("WHOLE", 1) and turn.wraps and turn.cartridge not in self.rank:
+            turn.cursor, turn.wraps = 0, False
+        shelf = self.shelf[turn.cartridge]
+        callers = (c for c in self.callers[turn.cartridge] if c in self.linked)
+        if knob("PLAIN", 0) or any(self.carries(turn, c) for c in callers):
+            files = self.open_window(turn, knob("PLAIN", 0) or knob("LINKED", 64))
+        else:
+            files = [file for file in shelf[turn.cursor :] if self.wants(turn, file)]
+            turn.path_end = len(shelf)
+        turn.path = deque(self.in_order(files, head))
+
+    def wants(self, turn: Turn, file: int) -> bool:
+        waiting = (task.campaign for task in self.led.get(file, ()) if not task.open)
+        return self.is_due(turn, file) or any(self.carries(turn, c) for c in waiting)
+
+    def is_due(self, turn: Turn, file: int) -> bool:
+        return any(self.carries(turn, c) for c in self.debts[turn.cartridge].get(file, ()))
+
+    def open_window(self, turn: Turn, most: int) -> list[int]:
+        """Opens tasks by position until so many files are due. Returns those, or the obstacle."""
+        shelf, files, turn.path_end = self.shelf[turn.cartridge], [], turn.cursor
+        size = 0
+        while turn.path_end < len(shelf) and len(files) < most and size < knob("PART", 1) * self.cap / self.drives:
+            file = shelf[turn.path_end]
+            stopped = file in self.led and self.open_at(file, turn)
+            if stopped and files:
+                break
+            turn.path_end += 1
+            if stopped:
+                return [file]
+            if self.is_due(turn, file):
+                files.append(file)
+                size += self.size[file]
+        return files
+
+    def reached(self, turn: Turn, head: int) -> int | None:
+        """Returns the file that the sweep has come to, or None at the cartridge's end."""
+        shelf = self.shelf[turn.cartridge]
+        if not self.timing.serpentine:
+            return shelf[turn.cursor] if turn.cursor < len(shelf) else None
+        if not turn.path:
+            self.lay_path(turn, head)
+        if not turn.path:
+            turn.cursor = turn.path_end
+        return turn.path[0] if turn.path else None
+
+    def files_ahead(self, turn: Turn) -> Iterable[int]:
+        """Returns the files that a sweep will pass after its mount, in that order."""
+        shelf = self.shelf[turn.cartridge]
+        if self.reached(turn, 0) is None or not turn.path:
+            return islice(shelf, turn.cursor, None)
+        return chain(turn.path, islice(shelf, turn.path_end, None))
+
+    def move_on(self, turn: Turn) -> None:
+        if not turn.path:
+            turn.cursor += 1
+            return
+        turn.path.popleft()
+        turn.cursor = turn.cursor if turn.path else turn.path_end
+
+    def sweep(self, turn: Turn, head: int) -> int | None:
         """Opens tasks from the cursor on, up to a file that is owed or to an obstacle."""
-        shelf, debts = self.shelf[turn.cartridge], self.debts[turn.cartridge]
-        turn.blocked = False
-        while turn.cursor < len(shelf):
-            file = shelf[turn.cursor]
+        debts, turn.blocked = self.debts[turn.cartridge], False
+        while (file := self.reached(turn, head)) is not None:
             stopped = file in self.led and self.open_at(file, turn)
             if file in debts and any(self.carries(turn, c) for c in debts[file]):
                 return file
             if stopped:
                 turn.blocked = stopped.cause == "room"
                 return None
-            turn.cursor += 1
+            self.move_on(turn)
         return None
 
     def carries(self, turn: Turn, c: Campaign) -> bool:
@@ -86,7 +160,7 @@ class Reading(State):
             elif self.state[file] == TAPE and self.carries(turn, tasks[-1].campaign):
                 homes = (self.cartridge[task.leads[0]] for task in tasks[-TRIES:] if not task.open)
                 gaps.append((min(abs(self.rank.get(v, 0) - self.frontier) for v in homes), file))
-        price = HOLD * self.cap * self.toll_s / self.drives
+        price = knob("HOLD", HOLD) * self.cap * self.toll_s / self.drives
         for gap, file in sorted(gaps):
             price -= self.size[file] * gap * self.rank_s
             if price < 0:

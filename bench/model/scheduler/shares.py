@@ -32,7 +32,11 @@ class Shares(State):
 
     def count_need(self, c: Campaign) -> None:
         mounts = len(c.stops) + len(c.owed) / 2
-        need_s = (c.unread / self.rate + self.toll_s * mounts) / self.drives if c.left else 0
+        need_s = (
+            (c.slowness * c.unread / self.rate + self.toll_s * mounts) / self.drives
+            if c.left
+            else 0
+        )
         c.group.need_s += need_s - c.need_s
         c.need_s, c.declared_s = need_s, c.declared_s or need_s
         self.update_standing(c.group)
