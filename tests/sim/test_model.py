@@ -9,6 +9,8 @@ from tests.support.source_tree import ROOT
 from tests.support.tiny_sites import HOUR, write_site
 
 CHOICE = 'keep_for = "started"\n'
+SERPENTINE = "wraps = 8\ncartridge_bytes = 200_000_000_000\nfile_s = 0.5\n"
+RULES = "mount_bytes = 20_000_000_000\nmount_age_s = 600\nothers_mount_s = 300\n"
 
 
 @pytest.fixture(autouse=True)
@@ -29,8 +31,10 @@ def check_that_the_line_fits(site):
         on_disk.difference_update(file for file in task.inputs if last[file] is task)
 
 
-def play(folder, seed, choosing):
+def play(folder, seed, choosing, tape=""):
     write_site(folder, seed, choosing)
+    spec = folder / "scenario.toml"
+    spec.write_text(spec.read_text().replace("[library]\n", f"[library]\n{tape}"))
     site = importlib.import_module("scheduler.site").Scheduler(folder)
     for tick in range(144):
         site.at(tick * HOUR / 6, check_that_the_line_fits, site)
@@ -49,6 +53,13 @@ def violations(folder):
 @pytest.mark.parametrize("seed", range(6))
 def test_a_hostile_site_is_finished_with_no_violation(tmp_path, seed, choosing):
     play(tmp_path, seed, choosing)
+    assert violations(tmp_path) == {}
+
+
+@pytest.mark.parametrize("tape", [SERPENTINE, RULES, SERPENTINE + RULES])
+@pytest.mark.parametrize("seed", range(6, 9))
+def test_a_hostile_site_is_finished_on_serpentine_tape_and_under_mount_rules(tmp_path, seed, tape):
+    play(tmp_path, seed, 0.7, tape)
     assert violations(tmp_path) == {}
 
 

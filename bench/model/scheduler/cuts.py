@@ -6,10 +6,9 @@ from itertools import islice
 from pathlib import Path
 
 from scheduler.drive_state import Claim, Turn, Visit
-from scheduler.price import knob
 from scheduler.state import OWED, TICK_S, TRIES, Campaign, State
 
-WAIT = knob('WAIT', 0.5)  # of the drive time that a cut wastes: how long a visit waits to avoid the cut
+WAIT = 0.5  # of the drive time that a cut wastes: how long a visit waits to avoid the cut
 LEVEL = 6  # mounts: at the end, the least difference between two cartridges that is worth a cut
 
 
@@ -107,7 +106,6 @@ class Cuts(State):
         alike = owner.group is c.group and self.is_quick(c) and self.weight(owner) <= self.weight(c)
         return not (visit.cut or visit.leaving) and (alike or not visit.turn.quick)
 
-    def bytes_left(self, cartridge: int) -> int:
+    def bytes_left(self, cartridge: int) -> float:
         claimed = (file for file in self.shelf[cartridge] if self.owners.get(file))
-        files = [file for file in claimed if self.state[file] <= OWED]
-        return self.work_bytes(files) if knob("TIME", 0) else sum(self.size[file] for file in files)
+        return self.work_bytes([file for file in claimed if self.state[file] <= OWED])

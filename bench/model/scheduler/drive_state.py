@@ -84,7 +84,6 @@ class Visit:
     """A cartridge, from when it is chosen until its drive is free. It has one turn at a time."""
 
     turn: Turn
-    then: Turn | None = None  # a sweep that was ordered with it, and follows its turn
     drive: int = -1
     since: float = 0
     head: int = 0

@@ -69,7 +69,7 @@ class Drives(Shares, Routes, Reading, Cuts, Price, SiteQueue):
         turn = visit.turn
         self.read_early(turn)
         visit.has_read, visit.free_at, self.recheck = False, math.inf, True
-        if not (turn.sweep or visit.then):
+        if not turn.sweep:
             reads_s = self.visit_s(visit.head, self.debts_in_order(turn, visit.head))
             visit.free_at = max(visit.busy_until, self.now) + reads_s
 
@@ -93,8 +93,7 @@ class Drives(Shares, Routes, Reading, Cuts, Price, SiteQueue):
         if self.drive_is_up(visit.drive) and not visit.cut:
             if (file := self.next_file(visit.turn, visit.head)) is None:
                 stay = len(self.next_up) <= self.ending
-                if turn := visit.then or self.pass_on(visit, stay):
-                    visit.then = None
+                if turn := self.pass_on(visit, stay):
                     self.hand_over(visit, turn)
                     file = self.next_file(turn, visit.head)
                 elif visit.turn.blocked and stay and not self.rule and self.park(visit):

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import numpy as np
 
-from scheduler.price import knob
 from scheduler.state import MINOR, SMALL, TAPE, Campaign, State, Task
 
 SPARSE = 3  # a cartridge that feeds this many times more bytes of tasks does not lead
@@ -172,8 +171,7 @@ class Ordering(State):
 
     def add_stops(self, c: Campaign) -> None:
         on, small = self.cartridge, self.is_request(c)
-        if knob("SLOW", 1):
-            c.slowness = self.slowness(c.claims)
+        c.slowness = self.slowness(c.claims)
         leads = [(file, task) for task in c.tasks for file in task.leads]
         for file, task in sorted(leads, key=lambda lead: self.index[lead[0]]):
             c.stops.setdefault(on[file], deque()).append(task)
@@ -193,7 +191,7 @@ class Ordering(State):
             tasks = c.stops[cartridge]
             elders = sum(self.has_elder(t) for t in tasks if not t.open)
             volume = sum(task.weight for task in tasks)
-            if knob("TIME", 0) and cartridge not in self.rank:
+            if self.timing.serpentine and not (cartridge in self.rank or self.is_request(c)):
                 volume = self.work_bytes([f for f in self.shelf[cartridge] if self.owners.get(f)])
             return 2 * elders < len(tasks), self.rank.get(cartridge, math.inf), -volume
 

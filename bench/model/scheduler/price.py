@@ -1,6 +1,5 @@
 """What a drive's moves cost, and in which order it reads. Both come from the product."""
 
-import os
 from collections.abc import Collection, Sequence
 
 import numpy as np
@@ -10,16 +9,12 @@ from carousel.protocol.travel import hop_s, leave_s, read_s, travel_s, visit_s
 from scheduler.state import State
 
 
-def knob(name, default):
-    return float(os.environ.get("G_" + name, default))
-
-
 class Price(State):
     def in_order(self, files: Collection[int], head: int) -> list[int]:
         """Returns the files of one cartridge, in the order in which a drive reads them."""
         at = self.position
         listed = sorted(files, key=lambda file: (at[file] < head, at[file]))
-        if len(listed) < 2 or not self.timing.serpentine or not knob("ORDER", 1):
+        if len(listed) < 2 or not self.timing.serpentine:
             return listed
         order = read_order(self.timing, *self.extents(listed), head)
         return [listed[number] for number in order.tolist()]

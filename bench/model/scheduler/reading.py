@@ -6,11 +6,12 @@ from itertools import chain, islice
 from pathlib import Path
 
 from scheduler.drive_state import Turn
-from scheduler.price import knob
 from scheduler.routes import ERRAND
 from scheduler.state import TAPE, TRIES, Campaign, Obstacle, State
 
 HOLD = 16  # a mount is worth this many times its part of the drives' time, in time of the buffer
+WINDOW = 64  # files that a sweep of linked tasks books ahead on serpentine tape, to order them
+REORDER = 1.25  # debts are ordered again when they have grown by this factor
 
 
 class Reading(State):
@@ -34,18 +35,18 @@ class Reading(State):
         files = turn.owner.owed.get(turn.cartridge, {})
         while turn.debts and turn.debts[0] not in files:
             turn.debts.popleft()
-        if len(files) > knob("REDO", 1.25) * len(turn.debts):
+        if len(files) > REORDER * len(turn.debts):
             turn.debts = deque(self.in_order(files, head))
         return turn.debts
 
     def lay_path(self, turn: Turn, head: int) -> None:
         """Orders all files that the sweep wants, or if some are linked, the next few."""
-        if knob("WHOLE", 1) and turn.wraps and turn.cartridge not in self.rank:
+        if turn.wraps and turn.cartridge not in self.rank:
             turn.cursor, turn.wraps = 0, False
         shelf = self.shelf[turn.cartridge]
         callers = (c for c in self.callers[turn.cartridge] if c in self.linked)
-        if knob("PLAIN", 0) or any(self.carries(turn, c) for c in callers):
-            files = self.open_window(turn, knob("PLAIN", 0) or knob("LINKED", 64))
+        if any(self.carries(turn, c) for c in callers):
+            files = self.open_window(turn)
         else:
             files = [file for file in shelf[turn.cursor :] if self.wants(turn, file)]
             turn.path_end = len(shelf)
@@ -58,11 +59,11 @@ class Reading(State):
     def is_due(self, turn: Turn, file: int) -> bool:
         return any(self.carries(turn, c) for c in self.debts[turn.cartridge].get(file, ()))
 
-    def open_window(self, turn: Turn, most: int) -> list[int]:
-        """Opens tasks by position until so many files are due. Returns those, or the obstacle."""
+    def open_window(self, turn: Turn) -> list[int]:
+        """Opens tasks by position until a window of files is due. Returns that window."""
         shelf, files, turn.path_end = self.shelf[turn.cartridge], [], turn.cursor
-        size = 0
-        while turn.path_end < len(shelf) and len(files) < most and size < knob("PART", 1) * self.cap / self.drives:
+        room = self.cap / self.drives
+        while turn.path_end < len(shelf) and len(files) < WINDOW and room > 0:
             file = shelf[turn.path_end]
             stopped = file in self.led and self.open_at(file, turn)
             if stopped and files:
@@ -72,7 +73,7 @@ class Reading(State):
                 return [file]
             if self.is_due(turn, file):
                 files.append(file)
-                size += self.size[file]
+                room -= self.size[file]
         return files
 
     def reached(self, turn: Turn, head: int) -> int | None:
@@ -105,7 +106,7 @@ class Reading(State):
         debts, turn.blocked = self.debts[turn.cartridge], False
         while (file := self.reached(turn, head)) is not None:
             stopped = file in self.led and self.open_at(file, turn)
-            if file in debts and any(self.carries(turn, c) for c in debts[file]):
+            if file in debts and self.is_due(turn, file):
                 return file
             if stopped:
                 turn.blocked = stopped.cause == "room"
@@ -160,7 +161,7 @@ class Reading(State):
             elif self.state[file] == TAPE and self.carries(turn, tasks[-1].campaign):
                 homes = (self.cartridge[task.leads[0]] for task in tasks[-TRIES:] if not task.open)
                 gaps.append((min(abs(self.rank.get(v, 0) - self.frontier) for v in homes), file))
-        price = knob("HOLD", HOLD) * self.cap * self.toll_s / self.drives
+        price = HOLD * self.cap * self.toll_s / self.drives
         for gap, file in sorted(gaps):
             price -= self.size[file] * gap * self.rank_s
             if price < 0:

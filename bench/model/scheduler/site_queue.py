@@ -1,13 +1,11 @@
 """Visits at a site that mounts only for a long queue or an old request, and has other users."""
 
 import math
-from itertools import islice
 from pathlib import Path
 
 from scheduler.cuts import WAIT
 from scheduler.drive_state import Turn, Visit
-from scheduler.price import knob
-from scheduler.state import TRIES, Campaign, State
+from scheduler.state import Campaign, State
 
 AHEAD = 1.25  # times the site's age limit: the work that all drives have queued in short visits
 
@@ -21,7 +19,7 @@ class SiteQueue(State):
     def waits_at_site(self, visit: Visit) -> bool:
         """Orders a chosen visit. Returns whether it must wait for the age limit."""
         turn = visit.turn
-        if not self.rule or self.fills(turn) or self.pads(visit):
+        if not self.rule or self.fills(turn):
             return False
         files = list(self.debts[turn.cartridge])
         self.queued[visit] = self.timing.mount_s + self.visit_s(0, self.in_order(files, 0))
@@ -30,36 +28,18 @@ class SiteQueue(State):
 
     def fills(self, turn: Turn) -> bool:
         """Opens a sweep's next tasks, until its debts are enough for a mount."""
-        debts = self.debts[turn.cartridge]
         own = turn.owner.owed.get(turn.cartridge, ())
         ordered, size = set(own), sum(self.size[file] for file in own)
         for file in self.files_ahead(turn) if turn.sweep else ():
             if size >= self.rule.bytes or len(ordered) >= self.rule.files:
                 break
             stopped = file in self.led and self.open_at(file, turn)
-            if file not in ordered and any(self.carries(turn, c) for c in debts.get(file, ())):
+            if file not in ordered and self.is_due(turn, file):
                 ordered.add(file)
                 size += self.size[file]
             if stopped:
                 break
         return size >= self.rule.bytes or len(ordered) >= self.rule.files
-
-    def pads(self, visit: Visit) -> bool:
-        """Adds the start of a production's sweep to a quick campaign's visit, to fill it."""
-        cartridge = visit.turn.cartridge
-        if not self.is_quick(visit.turn.owner) or not knob("PAD", 1):
-            return False
-        for c in list(islice(self.callers[cartridge], TRIES)):
-            if self.is_request(c) or not self.stop_at(c, cartridge) or not self.may_sweep(c):
-                continue
-            if c in self.linked and knob("PAD", 1) < 2:
-                continue
-            cursor = self.resume.get(cartridge, 0)
-            turn = Turn(cartridge, c, sweep=True, cursor=cursor, wraps=cursor > 0)
-            if self.fills(turn):
-                visit.then = turn
-                return True
-        return False
 
     def come_due(self, visit: Visit) -> None:
         self.next_up.append(visit)
@@ -68,7 +48,7 @@ class SiteQueue(State):
         self.queue_ahead(owner)
 
     def queue_has_room(self) -> bool:
-        return sum(self.queued.values()) < knob("AHEAD", AHEAD) * self.drives * self.rule.age_s
+        return sum(self.queued.values()) < AHEAD * self.drives * self.rule.age_s
 
     def queue_ahead(self, c: Campaign) -> None:
         """Orders the campaign's next short visits now, so that they are due as drives fall free."""

@@ -118,7 +118,7 @@ class State(World):
         self.listed, self.rest = len(listed), 1 - sum(group["share"] for group in listed)
         self.drives: int = self.library["drives"]
         self.rate: float = self.library["drive_bytes_per_s"]
-        self.toll_s: float = 2 * (self.library["mount_s"] + self.library["unmount_s"]) * float(__import__("os").environ.get("G_TOLL", 1))
+        self.toll_s: float = 2 * (self.library["mount_s"] + self.library["unmount_s"])
         files = len(self.size)
         self.shelf: list[list[int]] = [[] for _ in range(self.cartridges)]  # files by position
         self.index = [0] * files
