@@ -231,6 +231,10 @@ class Cluster(Strict, frozen=True, kw_only=True):
     pools: list[Name]
     consensus: Literal["etcd", "local"]
     tls: bool = False
+    # Large files go to and from these networks authenticated, but not encrypted, which saves a
+    # third of their CPU. It is off since a listener could read them. Name the networks that only
+    # the site can listen on, if CPU is short. See journal/open-data-channel.md.
+    open_data_networks: list[str] | None = None
     coordinator: list[CoordinatorConfig]
     storage: list[StorageConfig]
     witnesses: list[Name] = []  # the storage nodes that keep the log's mark
@@ -293,6 +297,16 @@ class Cluster(Strict, frozen=True, kw_only=True):
         if not (self.tls or node.on_loopback):
             raise BadInput(f"{node.name} is not on loopback, so the cluster needs `tls = true`")
 
+    def _check_open_data(self) -> None:
+        for network in self.open_data_networks or ():
+            try:
+                ipaddress.ip_network(network)
+            except ValueError as error:
+                advice = 'give networks such as "10.1.0.0/16"'
+                raise BadInput(f"in `open_data_networks`, {error}: {advice}") from None
+            if not self.tls:
+                raise BadInput("`open_data_networks` needs `tls = true`, which carries the keys")
+
     def check(self) -> None:
         """Refuse what each key allows, but the whole does not."""
         self._check_libraries()
@@ -314,6 +328,7 @@ class Cluster(Strict, frozen=True, kw_only=True):
             if node.host.count(":") == 1:
                 raise BadInput(f"the host {node.host} of {node.name} must come without a port")
             self.require_tls(node)
+        self._check_open_data()
         for worker in self.worker:
             if worker.pool not in self.pools:
                 raise BadInput(f"worker {worker.name} is in {worker.pool}, which `pools` lacks")

@@ -22,13 +22,16 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-enum { SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME };
+enum { SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME,
+       SEND_BODY, FILL_BODY };
 /* Troubles. A positive one is a file's errno. */
-enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5 };
-enum { VERSION = 5, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5, FORGED = -6 };
+enum { VERSION = 6, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
 /* So many bytes of TLS records are read at once, in a stream that is longer than the least. */
 enum { GATHERED_BYTES = 1 << 17, LEAST_GATHERED_BYTES = 1 << 17, MOST_RECORD_BYTES = 19 << 10 };
 enum { SPACE_BYTES = CACHED_BYTES + GATHERED_BYTES };
+/* A frame of the open data channel has CACHED_BYTES, but for the last of a body, and then a tag. */
+enum { TAG_BYTES = 16 };
 enum { SSL_WANT_READ = 2, SSL_WANT_WRITE = 3 };
 
 static struct {
@@ -42,6 +45,14 @@ static struct {
     long (*set_result_at_end)(void *buffer, int result);
     uint32_t (*adler32)(uint32_t sum, const void *data, uint32_t size);
 } lent;
+
+/* As in open_data.py. */
+typedef struct {
+    int (*encrypt)(void *cipher, void *tag, size_t tag_size, const void *secret, size_t secret_size,
+                   const void *open, size_t open_size, const void *nonce, const void *key);
+    unsigned char key[16];
+    uint64_t frames;
+} Tagging;
 
 typedef struct {
     int kind;
@@ -63,6 +74,7 @@ typedef struct Runner {
     char *space;
     int report_to, socket, ticks, step_count, file, owns_file, is_gathering;
     void *tls;
+    Tagging *tagging; /* if bodies go by the open data channel */
     Step steps[MOST_STEPS];
     const char *created;
     Outcome outcome;
@@ -104,6 +116,45 @@ static int move(Runner *r, int is_write, char *data, int64_t size, int ticks) {
 static int move_all(Runner *r, int is_write, char *data, int64_t size) {
     for (int count; size; data += count, size -= count)
         if ((count = move(r, is_write, data, size, r->ticks)) < 0) return count;
+    return 0;
+}
+
+static int move_all_raw(Runner *r, int is_write, char *data, int size) {
+    for (int count; size; data += count, size -= count)
+        if ((count = move_raw(r, is_write, data, size, MSG_WAITALL, r->ticks)) < 0) return count;
+    return 0;
+}
+
+static void make_tag(Runner *r, const char *frame, int size, char *tag) {
+    uint64_t nonce[2] = {htole64(r->tagging->frames++), 0};
+    r->tagging->encrypt(NULL, tag, TAG_BYTES, NULL, 0, frame, size, nonce, r->tagging->key);
+}
+
+/* Sends a frame, of which the socket has taken so many bytes already, and its tag. */
+static int send_frame(Runner *r, char *frame, int size, int sent) {
+    char tag[TAG_BYTES];
+    make_tag(r, frame, size, tag);
+    int trouble = move_all_raw(r, 1, frame + sent, size - sent);
+    return trouble ? trouble : move_all_raw(r, 1, tag, TAG_BYTES);
+}
+
+/* Reads a frame into the runner's space. A wrong tag ends the line and the key's use, so the time
+ * that the comparison takes tells nobody anything of use.
+ */
+static int receive_frame(Runner *r, int size) {
+    char tag[TAG_BYTES];
+    int trouble = move_all_raw(r, 0, r->space, size + TAG_BYTES);
+    if (trouble) return trouble;
+    make_tag(r, r->space, size, tag);
+    return memcmp(tag, r->space + size, TAG_BYTES) ? FORGED : 0;
+}
+
+static int move_frames(Runner *r, int is_write, char *data, int64_t size) {
+    for (int count, trouble; size; data += count, size -= count) {
+        count = (int)least(size, CACHED_BYTES);
+        if ((trouble = is_write ? send_frame(r, data, count, 0) : receive_frame(r, count))) return trouble;
+        if (!is_write) memcpy(data, r->space, count);
+    }
     return 0;
 }
 
@@ -182,10 +233,23 @@ static void close_file(Runner *r) {
 
 static void cork(Runner *r, int on) { setsockopt(r->socket, IPPROTO_TCP, TCP_CORK, &on, sizeof on); }
 
+/* The file's pages go to the socket uncopied. If they change meanwhile, the tag is wrong. */
+static int send_frame_of_file(Runner *r, off_t at, int size) {
+    for (int got = 0, count; got < size; got += count)
+        if ((count = pread(r->file, r->space + got, size - got, at + got)) <= 0)
+            return count ? errno : MISMATCH;
+    ssize_t sent = sendfile(r->socket, r->file, &at, size);
+    return send_frame(r, r->space, size, sent < 0 ? 0 : (int)sent);
+}
+
 static int send_file(Runner *r, Step *step) {
     off_t at = step->number, end = at + step->size;
     cork(r, 1);
     int trouble = move_all(r, 1, step->data, step->length);
+    while (r->tagging && at < end && !trouble) {
+        int size = (int)least(end - at, CACHED_BYTES);
+        at += (trouble = send_frame_of_file(r, at, size)) ? 0 : size;
+    }
     while (at < end && !trouble) {
         /* After trouble in the quick way, the plain one tells if it is the file's or the line's. */
         if (!r->tls && sendfile(r->socket, r->file, &at, end - at) > 0) continue;
@@ -216,7 +280,9 @@ static int pour(Runner *r, int64_t size, int (*sink)(Runner *, const char *, int
     int trouble = 0;
     while (size > 0 && !trouble) {
         int64_t count = least(size, CACHED_BYTES);
-        if (!(trouble = receive(r, r->space, count, &size))) trouble = sink(r, r->space, count);
+        if (r->tagging) trouble = receive_frame(r, (int)count), size -= count;
+        else trouble = receive(r, r->space, count, &size);
+        if (!trouble) trouble = sink(r, r->space, count);
     }
     return trouble;
 }
@@ -246,6 +312,9 @@ static int take_step(Runner *r, Step *step) {
         return 0;
     case FILL:
         return fill(r, step);
+    case SEND_BODY:
+    case FILL_BODY:
+        return move_frames(r, step->kind == SEND_BODY, step->data, step->length);
     case FRAME:
         return read_frame(r, step);
     case OPEN:
@@ -338,14 +407,14 @@ static int parse_step(PyObject *row, Step *step) {
 
 /* Gives the runner its errand, or returns 0 with an exception set. */
 static int brief(Runner *r, PyObject *line, PyObject *rows) {
-    unsigned long long tls;
-    if (!PyArg_ParseTuple(line, "iKi", &r->socket, &tls, &r->ticks)) return 0;
+    unsigned long long tls, tagging;
+    if (!PyArg_ParseTuple(line, "iKiK", &r->socket, &tls, &r->ticks, &tagging)) return 0;
     if ((r->step_count = (int)PyTuple_Size(rows)) > MOST_STEPS)
         return PyErr_SetString(PyExc_ValueError, "an errand has too many steps"), 0;
     for (int n = 0; n < r->step_count; n++)
         if (!parse_step(PyTuple_GetItem(rows, n), &r->steps[n])) return 0;
     r->tls = (void *)(uintptr_t)tls, r->file = -1, r->owns_file = r->is_gathering = 0;
-    r->outcome = (Outcome){0};
+    r->tagging = (Tagging *)(uintptr_t)tagging, r->outcome = (Outcome){0};
     return r->step_count >= 0;
 }
 

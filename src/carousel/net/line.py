@@ -5,6 +5,7 @@ the cores. The TLS is OpenSSL's, through pyOpenSSL, whose build uses the process
 """
 
 import contextlib
+import ctypes
 import functools
 import io
 import ipaddress
@@ -22,12 +23,12 @@ from typing import Any, Self, TypeVar
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from OpenSSL import SSL, crypto
 
-from carousel.net import loopback, native, steps
+from carousel.net import loopback, native, open_data, steps
 from carousel.net import proxy as proxies
 from carousel.net.native import ffi as _ffi
 from carousel.net.native import lib as _lib
 from carousel.net.steps import Broken as Broken
-from carousel.streams import Adler32, FileSink, Sink
+from carousel.streams import CACHED_BYTES, Adler32, FileSink, Sink
 
 if NATIVE := native.IS_LOADED:
     from carousel.net._errands import take
@@ -36,7 +37,7 @@ log = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
-PIECE_BYTES = 1 << 20
+PIECE_BYTES = 1 << 20  # a whole number of the open data channel's frames, as is a slice
 SLICE_BYTES = 8 << 20  # of a native loop's, between two looks at whether to stop
 RECORD_BYTES = 1 << 14  # of TLS
 WAKE_BYTES = 1 << 17  # a receiver of a long stream sleeps until this much has come
@@ -123,6 +124,9 @@ class Line:
         self.moved_bytes = 0
         # Stop sending when the other end speaks. Once a write has failed, TLS reads no more.
         self.interruptible = False
+        # The client has the open data channel, and no proxy hides its network from the server.
+        self.may_open = False
+        self._tagging: open_data.Tagging | None = None
         self._socket = connection
         self._tls = SSL.Connection(tls.context, connection) if tls else None
         self._expected_bytes = 0
@@ -159,6 +163,7 @@ class Line:
             connection = on_failure.enter_context(proxies.connect(host, port, timeout_s, proxy))
             connection.sendall(preface)
             line = cls(connection, tls)
+            line.may_open = open_data.IS_INSTALLED and proxy is None
             if line._tls:
                 _insist_on(host, line._tls)
                 line._tls.set_connect_state()
@@ -183,6 +188,16 @@ class Line:
     @property
     def connection(self) -> socket.socket:
         return self._socket
+
+    @property
+    def is_open(self) -> bool:
+        return self._tagging is not None
+
+    def open_with(self, key: bytes) -> None:
+        """Move the bytes of `send_file`, `send_body` and `pour` to the open data channel, or with
+        no key back into TLS. Each such sending must then meet one `pour` of the same size.
+        """
+        self._tagging = open_data.tagging(key) if key else None
 
     def fileno(self) -> int:
         return self._socket.fileno()
@@ -256,11 +271,11 @@ class Line:
         self.fill(space[start:end])
         return end
 
-    def hand_over(self) -> tuple[int, int, int]:
-        """Return what a native thread needs: the descriptor, the TLS, and the ticks of patience."""
+    def hand_over(self) -> tuple[int, int, int, int]:
+        """Return what a native thread needs to use the line."""
         if self._dozing:
             self._doze(0)
-        return self._socket.fileno(), self._handle, self._ticks
+        return self._for_native()
 
     def unread(self, data: bytes) -> None:
         """Have the next `makefile` begin with these bytes."""
@@ -277,15 +292,29 @@ class Line:
             while left_bytes := self._expected_bytes - self.moved_bytes:
                 if self._stopped:  # bytes still arrive on a socket that is shut for reading
                     raise Broken("it was stopped")
-                if not self._pour_natively(left_bytes, sink):
+                if self._pour_natively(left_bytes, sink):
+                    continue
+                if self._tagging:
+                    self._doze(len(part := space[:left_bytes]))
+                    self._take((steps.FILL_BODY, part, 0, 0))
+                    self.moved_bytes += len(part)
+                else:
                     self.fill(part := space[:left_bytes])
-                    sink(part)
+                sink(part)
 
     def sendall(self, data: bytes | bytearray | memoryview) -> None:
         if len(data) <= RECORD_BYTES:
             return self._send(memoryview(data))
         with self._corked():
             self._send(memoryview(data))
+
+    def send_body(self, data: bytes | memoryview) -> None:
+        """Send bytes for a `pour`."""
+        if not self._tagging:
+            return self.sendall(data)
+        for start in range(0, len(data), PIECE_BYTES):
+            self._heed()
+            self._take((steps.SEND_BODY, memoryview(data)[start : start + PIECE_BYTES], 0, 0))
 
     def send_file(self, descriptor: int, offset: int, size_bytes: int, head: bytes = b"") -> int:
         """Send `head`, and then part of a file. Returns how much of that part the file had."""
@@ -295,7 +324,7 @@ class Line:
             size = min(end - at, PIECE_BYTES if self.interruptible or not NATIVE else SLICE_BYTES)
             count, head = self._send_part(descriptor, at, size, head), b""
             at += count
-            if not count:
+            if count < size:
                 break
         return at - offset
 
@@ -304,10 +333,14 @@ class Line:
         start, self._unread = self._unread, b""
         return io.BufferedReader(_Reader(self, start), RECORD_BYTES)
 
+    def _for_native(self) -> tuple[int, int, int, int]:
+        tagging = ctypes.addressof(self._tagging) if self._tagging else 0
+        return self._socket.fileno(), self._handle, self._ticks, tagging
+
     def _take(self, *errand: steps.Step, excused: int = 0) -> tuple[int, int]:
         """Take steps natively. Returns the size and the adler32 of their outcome."""
         with piece() as space:
-            outcome = take((self._socket.fileno(), self._handle, self._ticks), errand, space)
+            outcome = take(self._for_native(), errand, space)
         _, size, _, trouble, adler32 = steps.OUTCOME.unpack(outcome)
         if trouble and trouble != excused:
             raise steps.error_of(trouble)
@@ -318,7 +351,8 @@ class Line:
             return False
         # A long stream's end goes apart, since only there must each packet wake the reader.
         end_bytes = WAKE_BYTES + 2 * RECORD_BYTES if left_bytes > PIECE_BYTES else 0
-        self._doze(size := min(left_bytes - end_bytes, SLICE_BYTES))
+        size = min(left_bytes - end_bytes, SLICE_BYTES)
+        self._doze(size := size - size % CACHED_BYTES if end_bytes else size)  # whole frames
         sink.will_write(size)
         pour = steps.pour(b"", size, sink.digest.value)
         _, sink.digest.value = self._take(steps.take_file(sink.file.fileno()), pour)

@@ -1,48 +1,59 @@
 """The open data channel: a large file's bytes go in the clear, but cannot be changed or replayed.
 
 The server draws a key for one transfer, and sends it inside TLS. The bytes then follow on the same
-socket, outside TLS, in frames. After each frame comes its GMAC, whose nonce is the frame's number.
-A receiver checks a frame before it passes on any of its bytes. See journal/open-data-channel.md.
+socket, outside TLS, in frames. After each frame comes its AEGIS-128X2 tag, whose nonce is the
+frame's number. A receiver checks a frame before it passes on any of its bytes. _errands.c moves
+the frames, and journal/open-data-channel.md has the choices.
 """
 
+import ctypes
+import functools
+import importlib.util
 import ipaddress
-import itertools
 import secrets
 import socket
 from collections.abc import Sequence
 
-from cryptography.exceptions import InvalidTag
-from cryptography.hazmat.primitives.ciphers.aead import AESGCM
+from carousel.errors import BadInput
+from carousel.net import native
 
-from carousel.net.steps import Broken
-
-KEY_BYTES, NONCE_BYTES, TAG_BYTES = 16, 12, 16
-FRAME_BYTES = 512 << 10  # but for the last of a file
-LEAST_BYTES = 1 << 20  # a smaller transfer costs less inside TLS, whose loops are native
+KEY_BYTES = 16
+LEAST_BYTES = 1 << 20  # a smaller transfer gains too little
 KEY_HEADER = "Carousel-Open-Data-Key"  # in the simulated library's answers
+IS_INSTALLED = native.IS_LOADED and importlib.util.find_spec("pyaegis") is not None
 
 
-class Tags:
-    """The tags of one transfer's frames, in order. One end makes them, and the other checks."""
+class Tagging(ctypes.Structure):
+    """One transfer's state, as the native module reads and advances it."""
 
-    def __init__(self, key: bytes) -> None:
-        self._gcm = AESGCM(key)
-        self._nonces = (number.to_bytes(NONCE_BYTES) for number in itertools.count())
+    _fields_ = (
+        ("encrypt", ctypes.c_void_p),
+        ("key", ctypes.c_uint8 * KEY_BYTES),
+        ("frames", ctypes.c_uint64),
+    )
 
-    def make(self, frame: memoryview) -> bytes:
-        return self._gcm.encrypt(next(self._nonces), b"", frame)
 
-    def check(self, frame: memoryview, tag: memoryview) -> None:
-        try:
-            self._gcm.decrypt(next(self._nonces), tag, frame)
-        except InvalidTag:
-            raise Broken("bytes were changed on the open data channel") from None
+def tagging(key: bytes) -> Tagging:
+    return Tagging(_encrypt_function(), (ctypes.c_uint8 * KEY_BYTES).from_buffer_copy(key), 0)
+
+
+@functools.cache
+def _encrypt_function() -> int:
+    from pyaegis import aegis
+
+    ffi, lib = vars(aegis)["ffi"], vars(aegis)["lib"]
+    return int(ffi.cast("uintptr_t", ffi.addressof(lib, "aegis128x2_encrypt_detached")))
 
 
 class TrustedNetworks:
     """The networks in which a server may send and take bytes in the clear."""
 
     def __init__(self, networks: Sequence[str] | None) -> None:
+        if networks and not IS_INSTALLED:
+            raise BadInput(
+                "`open_data_networks` needs a package that this machine lacks: with a C compiler "
+                "at hand, run `pip install 'tape-carousel[open-data]'`"
+            )
         self._networks = list(map(ipaddress.ip_network, networks or ()))
 
     def key_for(self, connection: socket.socket, size_bytes: int) -> bytes:

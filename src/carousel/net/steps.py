@@ -10,7 +10,8 @@ from typing import NamedTuple
 from carousel.errors import BadInput, CarouselError, Corrupt
 
 SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME = range(12)
-HUNG_UP, STALLED, MISMATCH, BAD_PIECE, TOO_LONG = range(-1, -6, -1)
+SEND_BODY, FILL_BODY = range(12, 14)  # `Line` takes these itself, on the open data channel
+HUNG_UP, STALLED, MISMATCH, BAD_PIECE, TOO_LONG, FORGED = range(-1, -7, -1)
 ANY_SIZE = -1
 # As the native module gives it: errand, size, steps done, trouble and adler32.
 OUTCOME = struct.Struct("qqiiI4x")
@@ -41,6 +42,7 @@ _TROUBLES: dict[int, tuple[type[OSError | CarouselError], str]] = {
     MISMATCH: (Mismatch, "the file is not as expected"),
     BAD_PIECE: (BadInput, "a piece cannot have a negative length"),
     TOO_LONG: (Corrupt, "the stream is longer than was declared"),
+    FORGED: (Broken, "bytes were changed on the open data channel"),
 }
 
 

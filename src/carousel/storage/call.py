@@ -55,7 +55,10 @@ class Call:
     def tell(self, request: wire.StreamRequest) -> None:
         """Only send the request, so that another node can be told before this one has replied."""
         encoded = msgspec.Raw(wire.encode(request))
-        self.pipe.send(wire.Opening(protocol.VERSION, self._token, encoded))
+        self.pipe.line.open_with(b"")
+        self.pipe.send(
+            wire.Opening(protocol.VERSION, self._token, encoded, self.pipe.line.may_open)
+        )
 
     def reply(self) -> wire.Reply:
         """Return the node's next reply, or raise its refusal."""
@@ -63,6 +66,7 @@ class Call:
             pass
         if reply.error:
             raise from_code(reply.error, reply.message)
+        self.pipe.line.open_with(reply.open_key)
         return reply
 
     def download(self, request: wire.GetCopy | wire.GetOutput, sink: streams.Sink) -> wire.Reply:

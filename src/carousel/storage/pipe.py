@@ -108,7 +108,10 @@ class Pipe:
     def send_piece(self, data: bytes | memoryview) -> None:
         """An upload is pieces, each after its length, and an empty one is its end."""
         self.announce_piece(len(data))
-        self._send(data)
+        try:
+            self.line.send_body(data)
+        except Broken as error:
+            raise self.broken(error) from None
 
     def send_filler(self, size_bytes: int) -> None:
         for left_bytes in range(size_bytes, 0, -len(_FILLER)):

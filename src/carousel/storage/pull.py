@@ -25,7 +25,7 @@ from yarl import URL
 from carousel import streams, waits
 from carousel.config import CommandsConfig, Site
 from carousel.errors import CarouselError, Corrupt, Unavailable
-from carousel.net import descriptors, steps
+from carousel.net import descriptors, open_data, steps
 from carousel.net.errands import Errands
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
 from carousel.protocol import patterns
@@ -52,7 +52,8 @@ WANT_DIGEST = {"Want-Digest": "adler32"}
 NO_DIGESTS = 405  # is how an XRootD without checksums answers that header
 _REDIRECTS = (301, 302, 303, 307, 308)
 _ADLER32 = re.compile(r"(?:^|,)\s*adler32=([0-9a-f]{1,8})\s*(?:,|$)", re.IGNORECASE)
-_OTHER_HEADERS = rb"(?:(?!content-length|transfer-encoding|connection|digest)[\w-]+:[^\r\n]*\r\n)*"
+_TELLING_HEADERS = rb"content-length|transfer-encoding|connection|digest|carousel-open-data-key"
+_OTHER_HEADERS = rb"(?:(?!%b)[\w-]+:[^\r\n]*\r\n)*" % _TELLING_HEADERS
 _PLAIN_HEAD = re.compile(
     rb"HTTP/1\.1 200 [^\r\n]*\r\n%bcontent-length: (\d{1,18})\r\n%b\r\n" % ((_OTHER_HEADERS,) * 2),
     re.IGNORECASE,
@@ -451,6 +452,8 @@ class Puller:
         answer.begin()
         if answer.status != pull.wanted_status:
             answer.read(MAX_SKIPPED_BYTES)
+        elif key := answer.headers[open_data.KEY_HEADER]:
+            line.open_with(bytes.fromhex(key))
         return answer
 
     def _put_away(self, pull: _Pull, place: _Place, is_fit: bool) -> None:
@@ -515,9 +518,10 @@ def _pour(line: Line, answer: HTTPResponse, order: wire.PullCopy, sink: streams.
     """No byte past the space that was set aside gets through."""
     if answer.length:
         try:
-            start = answer.read1(RECORD_BYTES)  # all that was read ahead with the headers
-            sink(start)
+            if not line.is_open:
+                sink(answer.read1(RECORD_BYTES))  # all that was read ahead with the headers
             line.pour(answer.length, sink)
+            line.open_with(b"")
         except Broken:
             raise _broke_off(order) from None
         answer.close()

@@ -13,6 +13,7 @@ from carousel.config import Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, Unavailable
 from carousel.net import http
 from carousel.net.errands import Errands
+from carousel.net.open_data import TrustedNetworks
 from carousel.storage import probe, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.channel import Outbox
@@ -55,8 +56,9 @@ class Server:
         errands = Errands()
         self._puller = Puller(buffer, self._meter, errands, site)
         self._receipt = wire.Reply(incarnation=incarnation)
+        trusted = TrustedNetworks(site.cluster.open_data_networks)
         self.streams = StreamServer(
-            buffer, outputs, probes, self._vetting, self._meter, errands, self._receipt
+            buffer, outputs, probes, self._vetting, self._meter, errands, self._receipt, trusted
         )
 
     def routes(self) -> list[web.RouteDef]:

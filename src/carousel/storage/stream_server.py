@@ -19,6 +19,7 @@ from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
 from carousel.net import steps
 from carousel.net.errands import Errands
 from carousel.net.line import Broken
+from carousel.net.open_data import TrustedNetworks
 from carousel.net.steps import Outcome, Step
 from carousel.storage import disk, probe, wire
 from carousel.storage.batch_streams import BatchServer
@@ -37,7 +38,6 @@ SIGN_OF_LIFE_S = 5.0
 MAX_DOWNLOADS = 128  # at once; more wait their turn, and take no thread meanwhile
 MAX_ATTENDED = 512  # connections; with more, no thread waits for its next request
 
-_GO_AHEAD = steps.send(framed(wire.Reply()))
 _SIGN_OF_LIFE = steps.send(framed(wire.Reply(busy=True)))
 
 
@@ -69,7 +69,9 @@ class StreamServer:
         meter: Meter,
         errands: Errands,
         receipt: wire.Reply,
+        trusted: TrustedNetworks,
     ) -> None:
+        self._trusted = trusted
         self._buffer, self._outputs, self._probes = buffer, outputs, probes
         self._vetting, self._meter, self._errands = vetting, meter, errands
         self._batches = BatchServer(buffer, outputs)
@@ -114,7 +116,8 @@ class StreamServer:
             if not (last and (await self._run(pipe, *last)).size):
                 return None
             self._carrying.add(pipe)
-            return self._vetting.request_in(message_in(space, wire.Opening))
+            pipe.line.may_open = (opening := message_in(space, wire.Opening)).may_open
+            return self._vetting.request_in(opening)
 
         async with asyncio.timeout(OPENING_S):
             request = await next_after(steps.frame(space))
@@ -122,6 +125,7 @@ class StreamServer:
         with self._meter.counting(pipe.line.connection):
             while request and not isinstance(request, wire.Lap):
                 last = [self._receipt] if await self._serve(pipe, request) else []
+                pipe.line.open_with(b"")
                 if len(self._attended) <= MAX_ATTENDED:
                     last.append(listen)
                 request = await next_after(*last)
@@ -169,12 +173,20 @@ class StreamServer:
             self._outputs.put(put.key, put.sha256, put.data, verdict.give, new=True)
             return await self._await(pipe, verdict)
         with self._outputs.drafting(put.key, size, put.sha256, new=True) as (draft, commit):
+            go_ahead = steps.send(framed(wire.Reply(open_key=self._open(pipe, size))))
             create, fill = steps.create(draft, size), steps.pieces(size)
-            came = await self._run(pipe, create, _GO_AHEAD, fill, steps.sync())
+            came = await self._run(pipe, create, go_ahead, fill, steps.sync())
             if came.error:
                 raise came.error
             commit((came.size, came.adler32) == (size, put.adler32), verdict.give)
             await self._await(pipe, verdict)
+
+    def _open(self, pipe: Pipe, size_bytes: int) -> bytes:
+        """Open the data channel for this request, if it suits, and return the key for the reply."""
+        line = pipe.line
+        key = self._trusted.key_for(line.connection, size_bytes) if line.may_open else b""
+        line.open_with(key)
+        return key
 
     async def _await(self, pipe: Pipe, verdict: _Verdict) -> None:
         """Give signs of life until the verdict is in, and raise its error."""
@@ -227,7 +239,9 @@ class StreamServer:
 
     async def _send_copy(self, pipe: Pipe, request: wire.GetCopy) -> Outcome:
         path, entry = self._buffer.locate(request.copy)
-        send = _sending(request, head := wire.Reply(size=entry.size, adler32=entry.adler32))
+        key = self._open(pipe, entry.size)
+        head = wire.Reply(size=entry.size, adler32=entry.adler32, open_key=key)
+        send = _sending(request, head)
         sent = await self._run(pipe, steps.open_file(path, entry.size), send)
         if not sent.steps_done:  # it has been renamed or harmed, and the buffer finds out which
             with self._buffer.reading(request.copy) as file:

@@ -190,6 +190,7 @@ class Opening(msgspec.Struct, array_like=True):
     protocol: int
     token: str
     request: msgspec.Raw  # a StreamRequest, read only once the version is known to be ours
+    may_open: bool = False  # the node may choose the open data channel
 
 
 class Reply(msgspec.Struct, array_like=True, gc=False):
@@ -203,6 +204,7 @@ class Reply(msgspec.Struct, array_like=True, gc=False):
     busy: bool = False  # on a stream: a sign of life, and the real reply is still to come
     broke: tuple[str, int, bool, float] | None = None  # of a pull: what `SourceBroke` takes
     path: bytes = b""
+    open_key: bytes = b""  # the bytes that follow go by the open data channel, under this key
 
 
 def refusal(error: CarouselError) -> Reply:

@@ -25,7 +25,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from carousel import files
 from carousel.config import LibraryConfig, Listener, Site
 from carousel.errors import BadInput, CarouselError, NotFound, Unavailable
-from carousel.net import accept_queue, errands, renewal, security, steps
+from carousel.net import accept_queue, errands, open_data, renewal, security, steps
 from carousel.net.line import Line, Tls
 from carousel.storage import port_demux, wire
 from carousel.storage.client import Source
@@ -62,7 +62,7 @@ async def run(site: Site, name: str) -> None:
         raise NotFound(f"cluster.toml has no tape service and no [[tape.server]] named {name!r}")
     (config, listener), roles = listed[name], renewal.Roles(site)
     tls = renewal.certificate(site, name, partial(port_demux.tls_of, site, name))
-    server = _Server(Shelf(site.folder / config.path), lambda it: roles.of(it) == "node", tls)
+    server = _Server(site, config, lambda it: roles.of(it) == "node", tls)
     async with _serving(server, listener.listen or listener.host, listener.port):
         await asyncio.Future()
 
@@ -77,8 +77,7 @@ async def servers(site: Site, config: LibraryConfig) -> AsyncIterator[Servers]:
     host, token = await asyncio.to_thread(_own_address, site), secrets.token_hex()
     tls, certificate = _new_identity(host) if site.cluster.tls else (None, b"")
     digest, own_trust = security.digest(token), wire.trust(certificate)
-    shelf = Shelf(site.folder / config.path)
-    server = _Server(shelf, lambda it: security.digest(it) == digest, lambda: tls)
+    server = _Server(site, config, lambda it: security.digest(it) == digest, lambda: tls)
     async with _serving(server, host, 0) as port:
         url = site.url(Listener(name="tape", host=host, port=port))
         yield Servers([url], lambda: token, lambda: own_trust)
@@ -122,9 +121,14 @@ async def _serving(server: "_Server", host: str, port: int) -> AsyncIterator[int
 
 class _Server:
     def __init__(
-        self, shelf: Shelf, accepts: Callable[[str], bool], tls: Callable[[], Tls | None]
+        self,
+        site: Site,
+        config: LibraryConfig,
+        accepts: Callable[[str], bool],
+        tls: Callable[[], Tls | None],
     ) -> None:
-        self._shelf, self._accepts, self._tls = shelf, accepts, tls
+        self._shelf, self._accepts, self._tls = Shelf(site.folder / config.path), accepts, tls
+        self._trusted = open_data.TrustedNetworks(site.cluster.open_data_networks)
         self._errands = errands.Errands()
         self._connections = 0
 
@@ -144,6 +148,7 @@ class _Server:
         while len(heard) < MAX_REQUEST_BYTES:
             if (got := await self._errands.run(line, *answer, steps.read(space))).error:
                 return
+            line.open_with(b"")
             heard, answer = heard + space[: got.size], []
             if not heard.endswith(b"\r\n\r\n"):
                 continue
@@ -154,9 +159,15 @@ class _Server:
                 return await self._refuse(line, "404 Not Found")
             how = headers.get(DAMAGE_HEADER)
             if not how and extent.recipe is None:
-                answer = [steps.open_file(extent.path), _sending(extent, headers.get("range", ""))]
+                send = _sending(extent, headers.get("range", ""), self._open(line, extent))
+                answer = [steps.open_file(extent.path), send]
             elif not await errands.in_thread(line, partial(_send_made_up, line, extent, how)):
                 return
+
+    def _open(self, line: Line, extent: Extent) -> str:
+        """Open the data channel for one answer, if it suits. Return the header that says so."""
+        line.open_with(key := self._trusted.key_for(line.connection, extent.length))
+        return f"\r\n{open_data.KEY_HEADER}: {key.hex()}" if key else ""
 
     async def _refuse(self, line: Line, status: str) -> None:
         await self._errands.run(line, steps.send(_head(status, 0)))
@@ -178,16 +189,18 @@ def _parse(request: bytes) -> tuple[list[str], dict[str, str]]:
     return first.split(), {name.lower(): value.strip() for name, _, value in fields}
 
 
-def _sending(extent: Extent, wanted: str) -> steps.Step:
+def _sending(extent: Extent, wanted: str, more_headers: str) -> steps.Step:
     """Return the step that sends a file, or the range of it that is wanted."""
     if (
         not (found := _RANGE.fullmatch(wanted))
         or not int(found[1]) <= int(found[2]) < extent.length
     ):
-        return steps.send_file(_head("200 OK", extent.length), extent.offset, extent.length)
+        head = _head(f"200 OK{more_headers}", extent.length)
+        return steps.send_file(head, extent.offset, extent.length)
     first, last = map(int, found.groups())
     status = f"206 Partial Content\r\nContent-Range: bytes {first}-{last}/{extent.length}"
-    return steps.send_file(_head(status, last + 1 - first), extent.offset + first, last + 1 - first)
+    head = _head(status + more_headers, last + 1 - first)
+    return steps.send_file(head, extent.offset + first, last + 1 - first)
 
 
 def _send_made_up(line: Line, extent: Extent, how: str | None) -> bool:

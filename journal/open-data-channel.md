@@ -1,0 +1,3 @@
+# The open data channel
+
+See docs/security.md. The figures follow.
