@@ -3,7 +3,6 @@
 import asyncio
 from contextlib import AsyncExitStack
 
-import aiohttp
 import msgspec
 from aiohttp import web
 from msgspec.structs import replace
@@ -50,7 +49,7 @@ async def test_a_few_probes_are_held_until_this_coordinator_leads(tmp_path, monk
 
 
 async def test_a_client_does_not_wait_out_a_paused_leader(tmp_path, monkeypatch):
-    monkeypatch.setattr(transport, "MEMBER_TIMEOUT", aiohttp.ClientTimeout())
+    monkeypatch.setattr(transport, "MEMBER_TIMEOUT_S", None)
     site, resumed = make_site(tmp_path / "cluster", coordinators=3), asyncio.Event()
     roles = {"c1": [], "c2": ["follower"] * 3 + ["leader"], "c3": ["follower"] * 1_000}
 

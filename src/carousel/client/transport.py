@@ -29,7 +29,7 @@ log = logging.getLogger(__name__)
 T = TypeVar("T")
 Attempt = Callable[[str], Awaitable[T]]  # given the leader's URL
 
-MEMBER_TIMEOUT = aiohttp.ClientTimeout(total=3)
+MEMBER_TIMEOUT_S = 3
 # A request may rightly take minutes, so what ends the wait for it is a new leader, or none.
 NO_TIMEOUT = aiohttp.ClientTimeout(sock_connect=http.CONNECT_TIMEOUT_S)
 WATCH_S = 1.0
@@ -166,14 +166,14 @@ class Transport:
             headers = response.headers
             return _Answer(found, headers.get(wire.LEADER_HEADER), wire.HEARS_HEADER in headers)
 
-        try:
-            return await self.request("GET", f"{url}/v1/member", read, timeout=MEMBER_TIMEOUT)
+        try:  # aiohttp's own `total` swallows a cancellation that comes as it runs out
+            async with asyncio.timeout(MEMBER_TIMEOUT_S):
+                return await self.request("GET", f"{url}/v1/member", read)
+        except TimeoutError as cause:
+            (late := http.explain(url, cause)).__cause__ = cause
+            return _Answer(late)
         except CarouselError as error:
             return _Answer(error)
-        finally:
-            # If the call has swallowed a cancellation, whoever sent that would wait for ever.
-            if (task := asyncio.current_task()) and task.cancelling():
-                raise asyncio.CancelledError
 
     async def _find_leader(self) -> str:
         """While one hangs, the others are asked again: they may be electing its successor.

@@ -19,7 +19,7 @@ from carousel.protocol.relay import Coordinators
 
 log = logging.getLogger(__name__)
 
-PROBE_TIMEOUT = aiohttp.ClientTimeout(total=3)
+PROBE_TIMEOUT_S = 3  # not as aiohttp's `total`: see journal/bugs/client-call-hangs.md
 # The pause between probes stays short for as long as a failover takes, and then grows.
 QUICK_PAUSE_S = 0.3
 QUICK_PROBES = 30
@@ -178,7 +178,7 @@ class Search:
         """Any answer will do."""
         try:
             async with (
-                fair_clock.timeout(PROBE_TIMEOUT.total),
+                fair_clock.timeout(PROBE_TIMEOUT_S),
                 self._session.get(url + wire.PATH) as response,
             ):
                 await response.read()
@@ -196,7 +196,7 @@ class Search:
     async def _probe(self, url: str, least_epoch: int, wait: bool = False) -> _Answer:
         hint, hears, path = None, -1, f"{wire.PATH}?{wire.WAIT}" if wait else wire.PATH
         try:
-            async with self._session.get(url + path, timeout=PROBE_TIMEOUT) as response:
+            async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(url + path) as response:
                 hint = response.headers.get(wire.LEADER_HEADER)
                 hears = int(response.headers.get(wire.HEARS_HEADER, -1))
                 await http.check(response)
