@@ -69,6 +69,13 @@ class Copy:
     # It was not there when its watcher restarted.
     unwatched: bool = False
 
+    @property
+    def seen(self) -> float:
+        """The copy was on disk at some time from this until `came`. A sample is stamped at its end,
+        so a copy that only one sample had may have gone well before `came`.
+        """
+        return min(self.came, self.last_seen)
+
 
 def gaps(start: float, end: float, spans: Iterable[Span]) -> list[Span]:
     """The parts of start..end that no span covers."""
@@ -112,7 +119,7 @@ class History:
         self.faults = self._faults()
         self.copies = self._copies()
         self.copies_of: dict[int, list[Copy]] = defaultdict(list)
-        for copy in self.copies:
+        for copy in sorted(self.copies, key=lambda it: it.seen):
             self.copies_of[copy.file].append(copy)
         self.yields = {name: list(self._yields(row)) for name, row in self.final.items()}
 
@@ -350,6 +357,10 @@ class History:
             for reader, _, sure in self._produced[file]
             if any(low < start - SLACK_S and end + SLACK_S < high for low, high in sure)
         ]
+
+    def claimants_of_both(self, first: Copy, second: Copy) -> list[tuple[str, str]]:
+        """The tasks that surely claimed the file while it had each of these copies."""
+        return self.claimants(first.file, first.seen, max(first.came, second.came))
 
     def possible_claims(self, file: int) -> list[Span]:
         spans = [

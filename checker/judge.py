@@ -75,7 +75,7 @@ def no_rereads(h: History) -> Found:
     """A file is staged again only for a new claim, or after a fault of the node that had it."""
     for file, copies in h.copies_of.items():
         for first, second in itertools.pairwise(c for c in copies if c.came < h.closed_at):
-            faults = h.during(first.came, second.came, "storage")
+            faults = h.during(first.seen, second.came, "storage")
             if any(
                 f.node in (first.node, second.node, "all") and f.how != "restart" for f in faults
             ):
@@ -87,7 +87,7 @@ def no_rereads(h: History) -> Found:
                 since < high and low < min(high, second.came)
                 for low, high in h.possible_claims(file)
             )
-            if not wanted or h.claimants(file, first.came, second.came):
+            if not wanted or h.claimants_of_both(first, second):
                 yield (
                     f"file {file} came to {first.node} at {first.came}, "
                     f"and again to {second.node} at {second.came}"

@@ -81,3 +81,20 @@ def test_a_workers_fault_excuses_only_moves_that_it_could_need(
         sample | {"at": moved_at, "node": "s2"},
     ]
     assert len(list(judge.no_rereads(History(rows)))) == rereads
+
+
+@pytest.mark.parametrize(("began_at", "rereads"), [(8, 0), (10.2, 1)])
+@pytest.mark.parametrize("second_at", [10.5, 12])
+def test_a_copy_counts_from_the_start_of_the_only_sample_that_had_it(began_at, second_at, rereads):
+    """A starved watcher stamps that sample at second 11. The file is claimed from second 10."""
+    sample = {"kind": "buffer", "node": "s1", "first": False, "came": [], "went": []}
+    asking = {"kind": "request", "campaign": "a", "tasks": None, "refused": False}
+    rows = [
+        {"kind": "declared", "at": 0, "campaign": "a", "tasks": {"t": [7]}},
+        asking | {"verb": "submit", "asked": 10, "at": 10},
+        sample | {"at": 11, "came": [7]},
+        sample | {"at": 11.02, "since": began_at, "went": [7]},
+        sample | {"at": second_at, "came": [7], "node": "s2"},
+    ]
+    rows.sort(key=lambda row: row["at"])
+    assert len(list(judge.no_rereads(History(rows)))) == rereads

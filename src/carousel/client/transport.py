@@ -174,6 +174,10 @@ class Transport:
             return _Answer(late)
         except CarouselError as error:
             return _Answer(error)
+        finally:
+            # If the call has swallowed a cancellation, whoever sent that would wait for ever.
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise asyncio.CancelledError
 
     async def _find_leader(self) -> str:
         """While one hangs, the others are asked again: they may be electing its successor.
