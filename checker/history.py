@@ -300,8 +300,14 @@ class History:
     def _may_be_out_of_reach(self, copy: Copy, at: float) -> bool:
         """Return whether a worker with a struck link could have missed this copy, for some task.
 
-        Once the fault is over, an alarm must name both the worker and the copy's node.
+        Once the fault is over, an alarm must name both the worker and the copy's node. Any worker
+        may also shun a node that has only just come back.
         """
+        returns = (f.end for f in self.during(at - UNTOLD_S, at, "storage") if f.node == copy.node)
+        if any(
+            low < at and end < hi for end in returns for low, hi in self.possible_claims(copy.file)
+        ):
+            return True
         for fault in self.during(at - COMPLAINT_S, at, "worker"):
             since = max(copy.came, fault.start) - SLACK_S
             is_wanted = any(low < at and since < hi for low, hi in self.possible_claims(copy.file))

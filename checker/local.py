@@ -11,9 +11,11 @@ from contextlib import ExitStack, contextmanager
 from multiprocessing.connection import wait
 from pathlib import Path
 
+from carousel import config
 from carousel.client import Client
 from carousel.net import ports
-from checker import archive, herd
+from carousel.site.local import LocalCluster
+from checker import archive, herd, tape_reads
 from checker.record import Recorder
 
 FILES = 150
@@ -59,6 +61,13 @@ class Site:
     def __init__(self, recorder: Recorder, folder: Path) -> None:
         self.recorder, self.cluster = recorder, folder / "cluster"
 
+    def up(self) -> None:
+        """Start what is not running. The tape services keep their journals in the record."""
+        site = config.Site(self.cluster)
+        journal = self.recorder.folder / tape_reads.FOLDER
+        LocalCluster(site, journal, detached=True).start(*site.cluster.services)
+        self.carousel("up")
+
     def carousel(self, *words: object) -> None:
         program = Path(sys.executable).with_name("carousel")
         subprocess.run(
@@ -90,7 +99,7 @@ def strike(site: Site, client: Client, libraries: bool) -> None:
         with noted(site.recorder, "tape", service, "kill"):
             site.kill(service)
             progress(2 * FILES)
-            site.carousel("up")
+            site.up()
     leader = next(c.name for c in client.status().coordinators if c.role == "leader")
     if libraries:
         site.recorder.add("begin", fault="tape", node="west", how="kill")
@@ -100,19 +109,19 @@ def strike(site: Site, client: Client, libraries: bool) -> None:
         shutil.rmtree(site.cluster / "data" / leader)
         progress()
         until(herd_is_linked, "the herd's return")
-        site.carousel("up")
+        site.up()
     if libraries:
         site.recorder.add("end", node="west")
     with noted(site.recorder, "storage", "s1", "wipe"):
         site.kill("s1")
         shutil.rmtree(site.cluster / "data" / "s1")
-        site.carousel("up")
+        site.up()
     progress()
     for node in COORDINATORS[:2]:
         site.kill(node)
     with noted(site.recorder, "majority", "all", "kill"):
         time.sleep(NO_MAJORITY_S)
-    site.carousel("up")
+    site.up()
     progress()
     until(herd_is_linked, "the herd's return")
 
@@ -120,10 +129,10 @@ def strike(site: Site, client: Client, libraries: bool) -> None:
 def mirror(site: Site, folder: Path) -> list[list[object]]:
     """Put each third of the files in two of three libraries, and return what to add."""
     names, listings, third = list(LIBRARIES), [], FILES // len(LIBRARIES)
-    with (site.cluster / "cluster.toml").open("a") as config:
+    with (site.cluster / "cluster.toml").open("a") as file:
         for drives, name in enumerate(names[1:], 2):
-            config.write(f'\n[library.{name}]\nkind = "library"\ndrives = {drives}\n')
-            config.write(f"time_scale = {TIME_SCALE}\n")
+            file.write(f'\n[library.{name}]\nkind = "library"\ndrives = {drives}\n')
+            file.write(f"time_scale = {TIME_SCALE}\n")
     for part in range(len(names)):
         raw = archive.write(folder / f"part{part}", third, first=part * third)
         for copy in (0, 1):
@@ -152,7 +161,7 @@ def run(recorder: Recorder, record: Path, folder: Path, libraries: bool = False)
     recorder.add("tapes", sha256=fingerprint(site))
     with ExitStack() as stack:
         stack.callback(site.carousel, "down")
-        site.carousel("up")
+        site.up()
         for listing in listings:
             site.carousel("inventory", "add", *listing)
         for node in STORAGE:

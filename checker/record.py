@@ -17,7 +17,7 @@ class Recorder:
 
     def __init__(self, folder: Path, source: str) -> None:
         folder.mkdir(parents=True, exist_ok=True)
-        host = os.uname().nodename
+        self.folder, host = folder, os.uname().nodename
         self._origin = _origin(folder / f"{host}.clock")
         self._date_offset_s = 0.0
         flags = os.O_WRONLY | os.O_CREAT | os.O_APPEND

@@ -98,3 +98,24 @@ def test_a_copy_counts_from_the_start_of_the_only_sample_that_had_it(began_at, s
     ]
     rows.sort(key=lambda row: row["at"])
     assert len(list(judge.no_rereads(History(rows)))) == rereads
+
+
+@pytest.mark.parametrize(
+    ("returned", "moved_at", "read_at", "rereads"),
+    [("s1", 11, [9.5], 0), ("s1", 11, [9.5, 10.8], 1), ("s1", 20, [9.5], 1), ("s3", 11, [9.5], 1)],
+)
+def test_a_file_may_be_moved_off_a_node_that_has_just_come_back(
+    returned, moved_at, read_at, rereads
+):
+    sample = {"kind": "buffer", "node": "s1", "first": False, "came": [7], "went": []}
+    asking = {"kind": "request", "campaign": "a", "tasks": None, "refused": False}
+    rows = [
+        {"kind": "declared", "at": 0, "campaign": "a", "tasks": {"t": [7]}},
+        asking | {"verb": "submit", "asked": 0, "at": 0},
+        {"kind": "begin", "at": 5, "fault": "storage", "node": returned, "how": "wipe"},
+        {"kind": "end", "at": 9, "node": returned},
+        *({"kind": "tape_read", "at": at, "file": 7} for at in read_at),
+        sample | {"at": 10},
+        sample | {"at": moved_at, "node": "s2"},
+    ]
+    assert len(list(judge.no_rereads(History(rows)))) == rereads
