@@ -1148,3 +1148,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [new-leader-holds-sound-task](new-leader-holds-sound-task.md) | After a failover, bad hosts get a sound task held |
 | [lone-bad-host-commits-in-silence](lone-bad-host-commits-in-silence.md) | A bad host that was alone at the start committed cut outputs in silence |
 | [restore-forgets-a-hold](restore-forgets-a-hold.md) | A restore freed the copies that a `collect` was holding |
+| [checker-sees-rereads-under-load](checker-sees-rereads-under-load.md) | The checker reported second reads that never happened, on a loaded machine |
