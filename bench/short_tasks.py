@@ -13,6 +13,7 @@ import argparse
 import contextlib
 import csv
 import json
+import math
 import os
 import random
 import shutil
@@ -72,17 +73,32 @@ def submit(folder: Path, name: str, payload: str, inputs: list[str]) -> None:
     carousel(folder, "submit", f"{name}.toml")
 
 
-def time_campaigns(client: Client, names: list[str], every_s: float) -> float:
-    """Let the drives move, and return the seconds until these campaigns have ended."""
-    began = time.monotonic()
+def time_campaigns(client: Client, names: list[str], every_s: float) -> list[tuple]:
+    """Let the drives move until these campaigns have ended. Return a row for each look: the
+    seconds, the tasks that are committed, ready and running, and the percent of the cap staged.
+    """
+    began, rows, ours = time.monotonic(), [], []
     client.command(Limit(drives=24))
-    while not all(c.ended for c in client.status().campaigns if c.name in names):
+    while not (ours and all(campaign.ended for campaign in ours)):
         if time.monotonic() > began + 300:
             sys.exit("the campaigns have not ended")
         time.sleep(every_s)
-    seconds = time.monotonic() - began
+        status = client.status()
+        ours = [campaign for campaign in status.campaigns if campaign.name in names]
+        tasks = [sum(getattr(x, key) for x in ours) for key in ("committed", "ready", "running")]
+        staged = 100 * status.buffer.staged_bytes / status.buffer.cap_bytes
+        rows.append((time.monotonic() - began, *tasks, staged))
     client.command(Limit(drives=0))  # until all of the next are in, so that a file is read once
-    return seconds
+    return rows
+
+
+def middle(rows: list[tuple], files: int) -> str:
+    """Describe the time from 20 to 80% of the commits."""
+    inner = [row for row in rows if 0.2 < row[1] / rows[-1][1] < 0.8] or rows
+    done = (inner[-1][1] - inner[0][1]) / rows[-1][1]
+    rate = files * done / (inner[-1][0] - inner[0][0] or math.nan)
+    ready, running, staged = map(statistics.mean, [*zip(*inner, strict=True)][2:])
+    return f"{rate:.0f} files/s, {ready:.0f} ready, {running:.0f} running, {staged:.0f}% staged"
 
 
 def check(folder: Path, name: str, inputs: list[str], files: dict[str, tuple]) -> None:
@@ -93,7 +109,7 @@ def check(folder: Path, name: str, inputs: list[str], files: dict[str, tuple]) -
             for row in csv.DictReader(manifest)
         ]
     if sorted(sums) != [(file, files[file][1]) for file in inputs]:
-        sys.exit(f"wrong outputs in {name}: {sums[:1]}")
+        sys.exit(f"wrong outputs in {name}")
 
 
 @contextlib.contextmanager
@@ -122,7 +138,7 @@ def job(
         submit(folder, name, payload, inputs)
     with profiling(folder, options.perf):
         before = realjob.cpu_seconds(folder)
-        seconds = time_campaigns(client, list(read), 0.1)
+        seconds = (rows := time_campaigns(client, list(read), 0.1))[-1][0]
         kinds, threads = (x - y for x, y in zip(realjob.cpu_seconds(folder), before, strict=True))
     for name, inputs in read.items():
         check(folder, name, inputs, files)
@@ -133,7 +149,14 @@ def job(
     costs = ", ".join(f"{x} {1e3 * used_s / len(files):.2f}" for x, used_s in sorted(parts.items()))
     total = f"{1e3 * kinds.total() / len(files):.1f} ms ({costs})"
     rate = f"{len(files) / seconds:.0f} files/s"
-    return f"{payload}: {rate} for {seconds:.1f} s on {kinds.total() / seconds:.1f} cores, {total}"
+    loops = ", ".join(
+        f"{x} {max(s for (kind, _), s in threads.items() if kind == x) / seconds:.2f}"
+        for x in realjob.KINDS
+    )
+    return (
+        f"{payload}: {rate} for {seconds:.1f} s on {kinds.total() / seconds:.1f} cores, {total}\n"
+        f"  in the middle {middle(rows, len(files))}; busiest loops: {loops}"
+    )
 
 
 def waits(folder: Path, client: Client, payload: str, files: dict, count: int) -> str:
@@ -141,7 +164,7 @@ def waits(folder: Path, client: Client, payload: str, files: dict, count: int) -
     for turn in range(5):
         inputs = list(files)[turn * count : (turn + 1) * count]
         submit(folder, name := f"{payload}-{count}-{turn}", payload, inputs)
-        times_s.append(time_campaigns(client, [name], 0.01))
+        times_s.append(time_campaigns(client, [name], 0.01)[-1][0])
         check(folder, name, inputs, files)
     return (
         f"{payload} x {count}: median {statistics.median(times_s):.2f} s, most {max(times_s):.2f}"
