@@ -370,3 +370,14 @@ def test_a_sent_module_keeps_its_cache_and_its_log(client, monkeypatch, tmp_path
 def test_all_tasks_go_through_a_set_of_texts_in_one_order(client):
     jobs = [client.map(lambda _: [*set("abcdefghij")], datasets=["raw"]) for _ in range(2)]
     assert len({tuple(it) for job in jobs for it in job.results(progress=False)}) == 1
+
+
+def test_a_map_says_why_its_tasks_could_not_share_a_process(client, caplog):
+    def leaves_a_thread(path):
+        threading.Thread(target=time.sleep, args=[600], name="watcher-1", daemon=True).start()
+        return 7
+
+    assert client.map(lambda path: 7, datasets="raw").results() == [7] * FILES
+    assert not caplog.text
+    assert client.map(leaves_a_thread, datasets="raw").results() == [7] * FILES
+    assert "after 12 of 12 tasks, since a call left the thread watcher." in caplog.text

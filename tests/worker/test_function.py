@@ -201,7 +201,7 @@ def test_an_open_output_is_noticed_where_its_path_has_a_link(tmp_path):
     (tmp_path / "link").symlink_to("real")
     code = f"it = Process('/home'); it.note_import(); it.enter('{tmp_path}/link/work', {{}}, [])\n"
     code += "print(it.leave()); out = open('../x', 'w'); print(it.leave())"
-    assert host(tmp_path, code).split() == ["True", "False"]
+    assert host(tmp_path, code).splitlines() == ["", "left a file of its task open"]
 
 
 @pytest.mark.parametrize("name", ["struct", "time"])
@@ -237,3 +237,55 @@ async def test_imports_with_a_failed_process_are_repeated_for_three_samples(benc
         await call()
         told.append((bench.handled, bench.is_sample))
     assert told == [({"false:1": 1}, True)] * 3 + [({}, False)]
+
+
+# It does what xarray and its back ends do as they load.
+LIBRARY = """
+import contextlib, itertools, os, threading, time
+os.environ["PLUGINS"] = "/plugins"
+counter = (n for n in itertools.count())
+threading.Thread(target=time.sleep, args=[600], daemon=True).start()
+class Manager:
+    def __init__(self, path):
+        self.path = path
+    def __del__(self):
+        self.path.write_text(os.environ["PLUGINS"])
+def load_backend():
+    global missing
+    try:
+        import backend, absent
+    except ImportError as error:
+        missing = error
+"""
+
+
+async def test_a_library_that_a_call_imports_does_not_end_the_process(call, tmp_path):
+    (tmp_path / "library.py").write_text(LIBRARY)
+    (tmp_path / "backend.py").write_text("counter = (n for n in range(9))")
+    code = """
+        def work(path):
+            import library
+            manager = library.Manager(path)
+            library.load_backend()
+        work(task.output / "x")"""
+    first, second = await call(code), await call(code)
+    assert first == second == {"pid": first["pid"], "x": b"/plugins"}
+
+
+async def test_what_a_call_leaves_before_or_after_an_import_is_still_finished(call, tmp_path):
+    (tmp_path / "library.py").write_text(LIBRARY)
+    (tmp_path / "backend.py").write_text("")
+    code = "import library; kept.append(library.Manager(task.output / 'x')); import backend"
+    files = await call(code, keep_logs=True)
+    assert files["x"] == b"/plugins" and not alive(int(files["pid"]))
+    assert b"new process: a call left an unfinished library.Manager" in files["carousel-1.log"]
+
+
+def test_what_a_sent_module_leaves_as_a_call_imports_it_is_the_calls(tmp_path):
+    (tmp_path / "mine.py").write_text("import library\nkept = library.Manager(None)")
+    (tmp_path / "lib").mkdir()
+    (tmp_path / "lib/library.py").write_text(LIBRARY.replace("self.path.write_text", "str"))
+    code = "sys.path += ['.', 'lib']; it = Process('/home'); it.note_import()\n"
+    code += "it.enter('.', {'CAROUSEL_SENT': os.getcwd()}, []); import mine; print(it.leave())\n"
+    code += "del mine.kept; print(it.leave())"
+    assert host(tmp_path, code).splitlines() == ["left an unfinished library.Manager", ""]

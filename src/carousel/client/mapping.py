@@ -136,10 +136,23 @@ class Mapped:
             if (lacking := due - sum(map(Path.exists, paths))) > 0:
                 cause = "; ".join(fetched.problems) or "the nodes have no such output now"
                 raise Incomplete(f"{self.name} lacks {count(lacking, 'result')}: {cause}")
+            reasons = Counter[bytes]()
             for inputs, path in zip(rows["inputs"], paths, strict=True):
                 if path.exists():
                     with path.open("rb") as file:
                         yield inputs[0].as_py(), mapped_task.Reader(file).load()
+                        reasons[file.read()] += 1
+            self._tell_of_exits(reasons)
+
+    def _tell_of_exits(self, reasons: Counter[bytes]) -> None:
+        """Warn if most tasks have ended their process. The others have an empty reason."""
+        tasks, kept = reasons.total(), reasons.pop(b"", 0)
+        if tasks > max(2 * kept, 1):
+            log.warning(
+                "%s was slow: Python had to start again after %d of %d tasks, since %s."
+                " Have the function close or stop that before it returns",
+                *(self.name, tasks - kept, tasks, reasons.most_common(1)[0][0].decode()),
+            )
 
     def cancel(self) -> None:
         self._client.command(ChangeCampaign(campaign=self.name, verb="cancel"))

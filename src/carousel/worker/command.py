@@ -1,6 +1,7 @@
 """Has a shepherd do each attempt of a real campaign, and steps in where that needs the worker."""
 
 import asyncio
+import functools
 import itertools
 import logging
 import os
@@ -223,6 +224,8 @@ class CommandRunner:
         if shepherd.function:
             light = 0 < made.resident_bytes < LIGHT_BYTES
             (self._light.add if light else self._light.discard)(job.payload.campaign)
+        if made.why_ended:
+            _tell_once(job.payload.name, made.why_ended)
         if not (made.has_imported and made.resident_bytes):
             self._batching.note(job.payload, made.seconds, made.output.size)
 
@@ -403,6 +406,11 @@ class CommandRunner:
     async def _remove(self, folders: list[str]) -> None:
         for folder in await in_thread(partial(remove_all, self._root, folders)):
             log.warning("%s stays, with a mount or a file that cannot be removed", folder)
+
+
+@functools.lru_cache(MOST_PAYLOADS)
+def _tell_once(campaign: str, reason: str) -> None:
+    log.info("the function of %s needs a new process, since %s", campaign, reason)
 
 
 def _stored(made: orders.Made, receipts: list[Receipt]) -> Stored | None:

@@ -186,6 +186,9 @@ class Flock:
             signals -= tracer.SUSPENDING
         return self._tracer.signalled or ((min(signals), "the job") if signals else None)
 
+    def add_to_log(self, text: str) -> None:
+        self._printed.add(text.encode())
+
     def is_undisturbed(self) -> bool:
         """Whether the command's own process lives, has left no orphan, and awaits no tracer."""
         if self.status is not None or self._tracer.cut_short or os.waitid(os.P_ALL, 0, LOOK):

@@ -17,6 +17,7 @@ from carousel.protocol.template import Values
 from carousel.protocol.worker import SAMPLE_TASKS
 from carousel.worker import function_host, verdict
 from carousel.worker.flock import Flock, Reminder
+from carousel.worker.function_host import REPLY
 from carousel.worker.job import NoResult
 from carousel.worker.orders import GPUS, Answer, Order
 
@@ -33,6 +34,7 @@ class Resident:
     def __init__(self, function: str, first_folder: str, start: Callable[[Order], Flock]) -> None:
         self.size_bytes = 0  # the most memory that the process has had, if it lives
         self.cpu_s = 0.0  # that it has used, likewise
+        self.why_ended = ""  # if the process has ended by itself after the last call
         self._function, self._start = function, start
         self._home = home_of(os.path.dirname(first_folder), os.getpid())
         self._living: tuple[Flock, socket.socket] | None = None
@@ -75,15 +77,17 @@ class Resident:
             line.send(request)
         called = flock.follow(order, remind, line.fileno())
         with suppress(ConnectionError, BlockingIOError):
-            reply = line.recv(function_host.REPLY.size, socket.MSG_DONTWAIT)
-        if len(reply) == function_host.REPLY.size and called:
-            figures = function_host.REPLY.unpack(reply)
-            written_bytes, self.size_bytes, peak_bytes, self.cpu_s, stays = figures
-            if stays and not order.has_gpus and flock.is_undisturbed():
+            reply = line.recv(REPLY.size + function_host.REASON_BYTES, socket.MSG_DONTWAIT)
+        if len(reply) >= REPLY.size and called:
+            written_bytes, self.size_bytes, peak_bytes, self.cpu_s = REPLY.unpack_from(reply)
+            self.why_ended = reply[REPLY.size :].decode(errors="replace")
+            if not self.why_ended and not order.has_gpus and flock.is_undisturbed():
                 answer = flock.answer(order, 0)
                 answer.written_bytes = written_bytes
                 answer.peak_bytes = max(answer.peak_bytes, peak_bytes)
                 return answer
+            if self.why_ended:
+                flock.add_to_log(f"carousel: the next task needs a new process: {self.why_ended}\n")
         line.shutdown(socket.SHUT_WR)
         flock.follow_on(order, remind, lingers=bool(reply))
         answer = self._end(flock, line, order)

@@ -27,8 +27,9 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-# Bytes written, bytes of memory now and at the call's peak, all its CPU time, and whether it stays.
-REPLY = struct.Struct("qqqd?")
+# Bytes written, bytes of memory now and at the call's peak, and all its CPU time. If the process
+# ends, the reason follows as text.
+REPLY, REASON_BYTES = struct.Struct("qqqd"), 500
 SLACK_BYTES = 64 << 20  # it ends once it holds this and twice what it did after its first task
 PEAK_SLACK_BYTES = 1 << 20  # by which an earlier call's peak may show in a later one's
 MESSAGE_BYTES = 1 << 15  # a longer request comes as the path of a file
@@ -41,6 +42,8 @@ UNFINISHED = {
     id(types.CoroutineType): "cr_frame",
     id(types.AsyncGeneratorType): "ag_frame",
 }
+HEAP_TYPE = 1 << 9  # a class without this flag is all C
+RESUMABLE = 0x2A0  # the flags of the code of a generator or a coroutine
 
 
 class Inputs(list):  # type: ignore[type-arg]
@@ -121,24 +124,28 @@ class Task(WithInputs):
 
 
 class Process:
-    """Keeps the calls' files, streams and variables apart. Make it before the import."""
+    """Keeps the calls' files, streams and variables apart. Make it before the import.
+
+    What a library makes or sets as it loads is for no task, also if a call imports the library.
+    """
 
     def __init__(self, home: str) -> None:
         self._home, self._libc = home, ctypes.CDLL(None)
         self._c_environ = ctypes.POINTER(ctypes.c_char_p).in_dll(self._libc, "environ")
         self._environ: dict[bytes, bytes] = vars(os.environ)["_data"]  # quick to compare
-        self._has_exit_work = False
+        self._has_exit_work = self._has_imported = False
         self._given: dict[str, str] = {}  # the variables of the latest call
-        self._modules = 0  # how many there were at the last `_set_aside_imports`
+        self._of_imports: dict[int, object] = {}  # by id: unfinished objects that are no call's
+        self._loader = vars(sys.modules["importlib._bootstrap"])
+        self._load = self._loader["_find_and_load"]
         weakref.finalize(self, int)  # the first of these registers an exit function for all
         self._register, atexit.register = atexit.register, self._note_exit_work  # type: ignore[assignment]
 
     def note_import(self) -> None:
-        self._imported_env = dict(os.environ)
-        # A script's exit waits for any other thread, which may have been handed some work.
-        self._threads = {threading.main_thread(), *(x for x in threading.enumerate() if x.daemon)}
-        gc.collect()
-        self._set_aside_imports()
+        self._imported_env, self._threads = dict(os.environ), {threading.main_thread()}
+        self._set_aside({})
+        self._modules = len(sys.modules)  # at the last `gc.freeze` between two calls
+        self._loader["_find_and_load"] = self._load_in_call
 
     def enter(self, cwd: str, env: dict[str, str], inputs: list[str]) -> None:
         """Set up a call. What the import or a wrapper has set stays, but for `CAROUSEL_*`."""
@@ -147,57 +154,118 @@ class Process:
             del os.environ[name]
             if name in self._imported_env:
                 os.environ[name] = self._imported_env[name]
-        self._given = env
-        for name, value in env.items():
+        changed, self._given = env.items() - self._given.items(), env
+        for name, value in changed:
             is_free = self._imported_env.get(name, self._home) == self._home
             if is_free or name.startswith("CAROUSEL_"):
                 os.environ[name] = value
         if "tempfile" in sys.modules:  # it remembers the folder of an earlier task
             sys.modules["tempfile"].tempdir = None  # type: ignore[attr-defined]
         # Linux names an open file by its real path, which may differ in a container.
-        self._folder, self._env = os.path.dirname(os.getcwd()) + "/", self._environ.copy()
+        self._folder, self._env = os.getcwd().rpartition("/")[0] + "/", self._environ.copy()
         self._inputs, self._settings_before = inputs, self._settings()
 
-    def leave(self) -> bool:
-        """Finish a call, and return whether the process is fit for another."""
+    def leave(self) -> str:
+        """Finish a call. Return why the process is unfit for another, or else nothing."""
+        if self._has_imported:
+            gc.unfreeze()
         gc.collect()  # a finalizer may still write
-        if _has_finalizers():
-            return False
-        self._set_aside_imports()
+        if self._unfinished() and (left := self._unfinished_but_for_frames()):
+            kind = type(each := next(iter(left.values())))
+            name = getattr(each, "__qualname__", "") if id(kind) in UNFINISHED else ""
+            return f"left an unfinished {kind.__module__}.{kind.__qualname__} {name}".rstrip()
+        if self._has_imported or len(sys.modules) != self._modules:
+            self._has_imported, self._modules = False, len(sys.modules)
+            gc.freeze()
         for reference in getattr(sys.modules.get("logging"), "_handlerList", [])[::-1]:
             with contextlib.suppress(AttributeError, OSError, ValueError):  # it is gone, or closed
                 reference().flush()
         for stream in filter(None, {sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__}):
             if getattr(stream, "closed", False):
-                return False
+                return "closed a standard stream"
             stream.flush()
         self._libc.fflush(None)
         with contextlib.suppress(ChildProcessError):
             os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-            return False
-        if self._has_exit_work or not self._threads.issuperset(threading.enumerate()):
-            return False
+            return "left a child process"
+        for thread in {*threading.enumerate()} - self._threads:
+            return f"left the thread {thread.name.rstrip('0123456789_-')}"
+        if self._has_exit_work:
+            return "registered an `atexit` function"
         if self._has_open_file():
-            return False
+            return "left a file of its task open"
         if self._environ != self._env:
-            for name in self._environ.keys() - self._env.keys():
-                del os.environb[name]
+            for key in self._environ.keys() - self._env.keys():
+                del os.environb[key]
             os.environb.update(self._env.items() - self._environ.items())
-        return self._settings() == self._settings_before
+        if self._settings() != self._settings_before:
+            return "changed the umask, a standard stream, or a variable from C"
+        return ""
 
-    def _set_aside_imports(self) -> None:
-        """Keep later collections short: they leave out all that exists once modules have loaded."""
-        if len(sys.modules) != self._modules:
-            self._modules = len(sys.modules)
-            gc.freeze()
+    def _load_in_call(self, name: str, *more: object) -> object:
+        """Replaces the function that Python calls for a module that has yet to be imported."""
+        top = f"{self._given.get('CAROUSEL_SENT', os.devnull)}/{name.partition('.')[0]}"
+        is_sent = os.path.exists(top) or os.path.exists(f"{top}.py")
+        # A sent module, or a thread of the call's meanwhile, may begin some of the task's work.
+        if is_sent or not self._threads.issuperset(threading.enumerate()):
+            return self._load(name, *more)
+        of_call, modules = self._unfinished(), len(sys.modules)
+        env, settings = dict(os.environ), self._settings()
+        self._loader["_find_and_load"] = self._load
+        try:
+            return self._load(name, *more)
+        finally:
+            self._loader["_find_and_load"] = self._load_in_call
+            if len(sys.modules) != modules:
+                self._has_imported = True
+                self._set_aside(of_call)
+                self._settings_before ^= settings ^ self._settings()
+                for key, value in os.environ.items() - env.items():
+                    if key not in self._given:
+                        self._imported_env[key] = value
+                        self._env[os.fsencode(key)] = os.fsencode(value)
 
-    def _settings(self) -> list[object]:
+    def _set_aside(self, of_call: dict[int, object]) -> None:
+        """Note what an import has left, and keep later collections short."""
+        # A script's exit waits for any other thread, which may have been handed some work.
+        self._threads.update(thread for thread in threading.enumerate() if thread.daemon)
+        gc.collect()
+        self._of_imports.update(x for x in self._unfinished().items() if x[0] not in of_call)
+        gc.freeze()
+
+    def _unfinished(self) -> dict[int, object]:
+        """Return by id the objects for which a script's exit would run Python code."""
+        left = gc.get_objects()
+        kinds = {id(kind): kind for kind in map(type, left)}  # a class need not be hashable
+        ending = {key for key, kind in kinds.items() if _ends_in_python(kind)}
+        if not (ending or kinds.keys() & UNFINISHED.keys()):
+            return {}
+        return {
+            id(each): each
+            for each in left
+            if (key := id(type(each))) in ending
+            or (key in UNFINISHED and getattr(each, UNFINISHED[key]))
+            if id(each) not in self._of_imports
+        }
+
+    def _unfinished_but_for_frames(self) -> dict[int, object]:
+        """An exception that a library keeps, as for an optional import that has failed, keeps the
+        variables of every function that was running. Free those first, as an exit would.
+        """
+        for frame in [each for each in gc.get_objects() if type(each) is types.FrameType]:
+            if not frame.f_code.co_flags & RESUMABLE:
+                with contextlib.suppress(RuntimeError):  # it is running
+                    frame.clear()
+        gc.collect()
+        return self._unfinished()
+
+    def _settings(self) -> set[object]:
         os.umask(umask := os.umask(0o077))
-        found: list[object] = [umask, sys.stdin, sys.stdout, sys.stderr]
+        found: set[object] = {umask, *enumerate(map(id, (sys.stdin, sys.stdout, sys.stderr)))}
         if self._c_environ:  # C code changes variables without Python's knowing
-            found += iter(iter(self._c_environ).__next__, None)
+            found.update(iter(iter(self._c_environ).__next__, None))
         with contextlib.suppress(OSError):
-            found += [os.fstat(descriptor)[1:3] for descriptor in (0, 1, 2)]  # inode and device
+            found.update([(n, *os.fstat(n)[1:3]) for n in (0, 1, 2)])  # inode and device
         return found
 
     def _has_open_file(self) -> bool:
@@ -222,16 +290,9 @@ class Process:
         return self._register(*arguments, **more)  # type: ignore[arg-type]
 
 
-def _has_finalizers() -> bool:
-    """Whether a call has left an object for which a script's exit would run Python code."""
-    left = gc.get_objects()
-    kinds = {id(kind): kind for kind in map(type, left)}  # a class need not be hashable
-    return any(map(_ends_in_python, kinds.values())) or any(
-        getattr(each, UNFINISHED[id(type(each))]) for each in left if id(type(each)) in UNFINISHED
-    )
-
-
 def _ends_in_python(kind: type) -> bool:
+    if not kind.__flags__ & HEAP_TYPE:
+        return False
     if kind is getattr(sys.modules.get("multiprocessing.util"), "Finalize", None):
         return True
     if getattr(sys.modules.get("logging"), "Handler", None) in kind.__mro__:  # its own only flush
@@ -282,7 +343,7 @@ def main() -> None:
             request = Path(os.fsdecode(request)).read_bytes()
         cwd, env, inputs = json.loads(request.decode())
         process.enter(cwd, env, inputs)
-        task = Task(env, inputs)
+        output = (task := Task(env, inputs)).output
         try:
             returned = function(task)  # type: ignore[operator]
         except SystemExit as leaving:
@@ -299,12 +360,15 @@ def main() -> None:
         resident, of_files = map(int, os.pread(sizes, 256, 0).split()[1:3])
         size_bytes = (resident - of_files) * resource.getpagesize()
         most_bytes = most_bytes or 2 * size_bytes + SLACK_BYTES
-        stays = size_bytes < most_bytes and process.leave()
+        if reason := process.leave() if size_bytes < most_bytes else "found its memory doubled":
+            reason = f"a call {reason}"
+            if hasattr(function, "note_exit"):  # so that `map` can tell its caller
+                function.note_exit(output, reason)
         before_bytes, (written_bytes, peak_bytes, cpu_s) = written_bytes, usage()
-        if stays and peak_bytes > resident * resource.getpagesize() + PEAK_SLACK_BYTES:
+        if not reason and peak_bytes > resident * resource.getpagesize() + PEAK_SLACK_BYTES:
             forget_peak()
         figures = written_bytes - before_bytes, size_bytes, peak_bytes, cpu_s
-        os.write(line, REPLY.pack(*figures, stays))
+        os.write(line, REPLY.pack(*figures) + reason.encode(errors="replace")[:REASON_BYTES])
 
 
 if __name__ == "__main__":

@@ -179,6 +179,7 @@ class Made(_Message):
     handled: Handled
     seconds: float  # from its command's start
     has_imported: bool  # that time includes the start of a function's process
+    why_ended: str = ""  # if that process could not be kept
 
 
 class Ran(_Message):

@@ -199,8 +199,10 @@ class Shepherd:
         if self._binding:
             self._binding.end()
             self._binding = None
-        resident_bytes = self._resident.size_bytes if self._resident else 0
-        return orders.Made(output, [], resident_bytes, *facts, seconds, bool(imports))
+        made = orders.Made(output, [], 0, *facts, seconds, bool(imports))
+        if resident := self._resident:
+            made.resident_bytes, made.why_ended = resident.size_bytes, resident.why_ended
+        return made
 
     def _hand_in(self, begin: Begin, made: orders.Made, targets: list[orders.Target]) -> None:
         """Tell the worker of an output, and store it if these nodes were chosen a moment ago."""

@@ -52,6 +52,15 @@ def run(task: Any) -> None:
         _SETTINGS.close()
 
 
+def _note_exit(output: Path, reason: str) -> None:
+    """Write after the result's pickle why the process cannot be kept for another task."""
+    with open(output / RESULT, "ab") as file:
+        file.write(reason.encode(errors="replace"))
+
+
+vars(run)["note_exit"] = _note_exit  # for worker/function_host.py
+
+
 def _load(sent: Path, uses: Path) -> Any:
     """Load the function anew, so that no task sees what an earlier one did to its globals.
 
