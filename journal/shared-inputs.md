@@ -36,3 +36,40 @@ An attempt takes its copies when it gets its slot, and not when it begins to fet
 ## What is weaker than a new copy
 
 Rot that leaves no event is found within 30 s, and not at the next task's start. A task of 30 s had the same exposure before.
+
+## Mirrors
+
+### The problem
+
+A hot file had one copy. By computation, 20,000 new pilots that need 300 MB each would wait up to 32 minutes at one node with 25 Gbit/s.
+
+A run on 220 machines showed worse. There 72 workers fetched three calibrations, each from its one node, over links of 0.2 GB/s. They complained of those nodes, so the leader *moved* each calibration three times.
+1,817 attempts named a copy that was gone, and 50 s passed with almost no commit.
+
+### The options
+
+| way | verdict |
+| --- | --- |
+| further copies in the buffer's books | Each would take room that a proof against gridlock counts on, or the scheduler would have to learn to reclaim it. Not built |
+| spares whose deletes are held back | Promotion would come free. But spares are in `used_bytes`, and their room returns only with the node's answer. Not built |
+| any node fetches a copy when a worker asks it | It needs no leader. But no copy exists before the crowd comes, and the leader could not replace a lost original. Not built |
+| workers fetch from each other | Pilots take no incoming connections. Not built |
+| **copies outside the books, which the node itself drops** | Chosen |
+
+The node enforces its share anyway. So it can keep the cap, and still admit every booked read, by deleting a mirror first. It answers `Unavailable` meanwhile, and the tape service tries again.
+The leader usually withdraws the mirror earlier, when it books the read. The scheduler sees no difference.
+
+Both sides send their whole list of mirrors, so no lost or late message needs a rule.
+
+### Details that mattered
+
+- **A failover must not change the original.** Listing mirrors as ordinary copies in a hello was the simplest design. But a new leader would then keep whichever copy it heard of first, and void every task that reads another in place.
+- **A new leader gives a node no room until the node has confirmed its share.** The first version dropped all mirrors at that moment, so nothing could be promoted when the leader and the original's node died together.
+- **A file's first attempts must name its mirrors.** If the calibration arrives last, all workers get their attempts in that step. So mirrors are ordered before dispatch, and a node has a reader wait for a mirror that is coming.
+- **A worker's cache named a file by its copy.** After a promotion or a drain, every worker would have fetched it again. A worker now asks the node for the new copy's adler32, and keeps its file if that is the same.
+- **A complaint about a hot file's node makes a mirror, and no move.** The file is moved only if no mirror within reach is whole after 30 s.
+
+### Limits
+
+A scheduler that books every byte leaves mirrors no room. `Room.mirror_bytes` tells it how much to leave free for them.
+The simulator's nodes hold no mirrors, so the seeded trials do not exercise them.

@@ -119,6 +119,7 @@ class LibraryConfig(TapeConfig, frozen=True, kw_only=True, tag="library"):
     path: str = SHELF  # relative to the cluster's folder; in a `[library.NAME]`, tape-NAME
     others_mount_s: Wait = 0  # other users take each idle drive, for about this long at a time
     server: list[Listener] | None = None  # they send its large files; default: the tape service
+    disk: Annotated[str, Meta(pattern="^/.")] | None = None  # recall to here, and use it as buffer
 
 
 class GatewayConfig(TapeConfig, frozen=True, kw_only=True):
@@ -184,6 +185,10 @@ class CommandsConfig(GatewayConfig, frozen=True, kw_only=True, tag="commands"):
     poll_command: Words | None = None
     release_command: Words | None = None
     cancel_command: Words | None = None
+    # Leave recalled files where they are, and have tasks read them there. That halves the CPU, and
+    # needs no second disk. It is off since the site must then have room for the cap, and keep what
+    # we recall. Turn it on if workers mount the root. See journal/site-buffer.md.
+    root_is_buffer: bool | None = None
 
     def __post_init__(self) -> None:
         TapeConfig.__post_init__(self)
@@ -194,6 +199,12 @@ class CommandsConfig(GatewayConfig, frozen=True, kw_only=True, tag="commands"):
 
 AnyGatewayConfig = RestConfig | XrootdConfig | S3Config | CommandsConfig
 AnyTapeConfig = LibraryConfig | AnyGatewayConfig
+
+
+def _disk_of(tape: AnyTapeConfig) -> Path | None:
+    if isinstance(tape, CommandsConfig) and tape.root_is_buffer:
+        return Path(tape.root)
+    return Path(tape.disk) if isinstance(tape, LibraryConfig) and tape.disk else None
 
 
 class Endpoint(Strict, frozen=True, kw_only=True):
@@ -281,6 +292,11 @@ class Cluster(Strict, frozen=True, kw_only=True):
         return [Path(tape.root) for tape in mounted if tape.root.strip("/")]
 
     @property
+    def site_buffer(self) -> Path | None:
+        """The site's own disk, if staged files stay there."""
+        return _disk_of(self.tape)
+
+    @property
     def tape_servers(self) -> list[Listener]:
         return [server for tape in self.simulated for server in tape.server or []]
 
@@ -342,6 +358,10 @@ class Cluster(Strict, frozen=True, kw_only=True):
             raise BadInput(f"{MAIN} is the library in [tape], so no other may have that name")
         if len(self.libraries) > MAX_LIBRARIES:
             raise BadInput(f"a cluster has {MAX_LIBRARIES} libraries at most, [tape] included")
+        if self.library and any(map(_disk_of, self.libraries.values())):
+            raise BadInput("with several libraries, no site's disk can be the buffer")
+        if self.site_buffer == Path("/"):
+            raise BadInput("`root_is_buffer` makes the root read-only for tasks, so it cannot be /")
         if self.tape.services:
             raise BadInput("the services of [tape] are named in `tape_services`, at the top")
         if len({Path(tape.path) for tape in self.simulated}) < len(self.simulated):

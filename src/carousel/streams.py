@@ -193,6 +193,11 @@ def read_back(path: Path, *, flushed: bool = False) -> tuple[bytes | None, str]:
         return hashlib.file_digest(file, "sha256").digest(), stamp(file.fileno())
 
 
+def may_be_stub(found: os.stat_result) -> bool:
+    """Whether most of a file's bytes are not on its disk, as after an HSM has released it."""
+    return 2 * 512 * found.st_blocks < found.st_size
+
+
 def stamp(file: Path | int) -> str:
     """It differs once another file has taken this one's place. A rename leaves it."""
     found = os.fstat(file) if isinstance(file, int) else file.lstat()

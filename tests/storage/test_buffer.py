@@ -226,8 +226,8 @@ async def test_a_sender_that_fails_leaves_nothing_and_is_blamed(rig):
 
 
 async def test_a_slow_unlink_keeps_its_space_and_holds_a_new_connections_barrier(rig, monkeypatch):
-    begun, go, free = threading.Event(), threading.Event(), buffer._free
-    monkeypatch.setattr(buffer, "_free", lambda path: begun.set() or (go.wait(30) and free(path)))
+    begun, go, free = threading.Event(), threading.Event(), buffer.free
+    monkeypatch.setattr(buffer, "free", lambda path: begun.set() or (go.wait(30) and free(path)))
     rig.send(m.SetShare(len(LARGE)))
     await rig.tape.deliver(read_of(1, LARGE), LARGE)
     rig.send(m.Delete([1]))

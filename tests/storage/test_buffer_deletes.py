@@ -105,7 +105,7 @@ async def test_a_broken_copy_that_cannot_be_unlinked_does_not_stop_the_start(rig
 async def test_a_small_file_is_staged_while_a_backlog_of_deletes_waits(rig, monkeypatch):
     begun, go = threading.Event(), threading.Event()
     await rig.tape.deliver(read_of(1, SMALL), SMALL)
-    monkeypatch.setattr("carousel.storage.buffer._confirm", lambda *_: begun.set() or go.wait(30))
+    monkeypatch.setattr("carousel.storage.buffer.confirm", lambda *_: begun.set() or go.wait(30))
     monkeypatch.setattr("carousel.storage.batcher.MAX_WAITING_BYTES", 0)
     rig.send(m.Delete([1]))
     try:

@@ -49,6 +49,7 @@ async def started(disk: Path):
 
 async def measure(area: Outputs) -> None:
     buffer = SimpleNamespace(written_bytes=0, used_bytes=0, share_bytes=0, footprint=Footprint())
+    buffer.is_on_own_disk = True
     await Space(area.layout.folder, buffer, area, lambda _: None).measure()
 
 

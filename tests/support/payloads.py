@@ -11,6 +11,7 @@ from carousel.protocol.commands import MAY_FAIL
 from carousel.protocol.worker import Attempt, Input, OutputFile, Payload, Receipt, Resources
 from carousel.storage.client import Stored
 from carousel.storage.lookout import Lookout
+from carousel.storage.wire import Reply
 
 
 def payload(*command: str, campaign: int = 0, **fields) -> Payload:
@@ -52,6 +53,9 @@ class MemoryStorage:
 
     def targets(self) -> list:
         return []
+
+    async def find(self, source: Input) -> Reply:
+        return Reply(adler32=zlib.adler32(self.copies[source.copy]))
 
     async def fetch_to(self, source: Input, path: Path, patience_s: float) -> int:
         if source.copy not in self.copies:

@@ -164,3 +164,11 @@ async def test_an_attempt_that_fetches_ahead_takes_a_copy_only_with_its_slot(ben
     job.on_slot()
     (await ahead).discard()
     assert bench.storage.outputs[9] == {"x": DARK} and len(made) == 1
+
+
+@pytest.mark.parametrize("data", [DARK, b"dirk"], ids=["same bytes", "other bytes"])
+async def test_a_file_whose_copy_is_replaced_is_fetched_again_only_if_it_differs(bench, hot, data):
+    await shell(bench, hot)
+    moved = replace(bench.storage.stage(data, shared=True), file=hot.file)
+    assert await shell(bench, moved) == data
+    assert bench.storage.fetches[moved.copy] == (data != DARK)

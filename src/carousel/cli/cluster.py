@@ -23,6 +23,7 @@ MAX_COORDINATORS = 7
 MAX_STORAGE_NODES = 200
 MAX_DEFAULT_SLOTS = 8
 # On one machine the library is a stand-in, and nobody wants to wait 90 s for its mounts.
+DEFAULT_SLOTS = min(os.cpu_count() or 1, MAX_DEFAULT_SLOTS)
 TRIAL_TIME_SCALE = 100
 FOLDER_PAUSE_S = 0.1  # stands for a mount and a poll, where the archive is a plain folder
 FOLDER_STAGED_BYTES = 10**15  # nothing is staged there, so no file is too large
@@ -39,6 +40,10 @@ TapeServicesOption = Annotated[
         help="One is on duty, and the others stand by.",
         show_default="2 on several machines, or else 1",
     ),
+]
+SlotsOption = Annotated[
+    int,
+    typer.Option(min=0, metavar="N", help="Slots of the worker that `up` starts for each pool."),
 ]
 RacksOption = Annotated[
     str | None,
@@ -60,6 +65,9 @@ DriveOption = Annotated[
     DriveKind | None,
     typer.Option(metavar="KIND", help="Their kind, such as LTO-9.", show_default="linear tape"),
 ]
+SiteBufferOption = Annotated[
+    bool, typer.Option("--site-buffer", help="Leave recalled files on the tape system's disk.")
+]
 FirstPortOption = Annotated[
     int,
     typer.Option(min=0, max=65_535, metavar="N", help="The first of the ports; 0 picks free ones."),
@@ -69,6 +77,7 @@ FirstPortOption = Annotated[
 def init(
     cap: Annotated[str, typer.Option(metavar="SIZE", help="The buffer's cap, in all.")] = "10GB",
     archive: ArchiveOption = None,
+    site_buffer: SiteBufferOption = False,
     coordinators: Annotated[
         str | None,
         typer.Option(
@@ -90,12 +99,7 @@ def init(
         list[str] | None,
         typer.Option(metavar="NAME", help="A pool of workers; repeatable.", show_default="default"),
     ] = None,
-    slots: Annotated[
-        int,
-        typer.Option(
-            min=0, metavar="N", help="Slots of the worker that `up` starts for each pool."
-        ),
-    ] = min(os.cpu_count() or 1, MAX_DEFAULT_SLOTS),
+    slots: SlotsOption = DEFAULT_SLOTS,
     drives: Annotated[int, typer.Option(min=1, metavar="N", help="Tape drives.")] = 4,
     drive: DriveOption = None,
     tape_services: TapeServicesOption = None,
@@ -118,7 +122,8 @@ def init(
     ]
     if archive and drive:
         raise BadInput("--archive names a plain folder, which has no kind of drive: drop --drive")
-    library = LibraryConfig(drives=drives, drive=drive, time_scale=time_scale)
+    disk = str(cluster.resolve() / "tape-disk") if site_buffer else None
+    library = LibraryConfig(drives=drives, drive=drive, time_scale=time_scale, disk=disk)
     site = init.create(
         cluster,
         cap_bytes=units.parse_size(cap),
@@ -129,7 +134,7 @@ def init(
         pools=pools,
         buffer_bytes=units.parse_size(node_buffer) if node_buffer else None,
         output_bytes=units.parse_size(output_size),
-        tape=_plain_folder(archive, drives) if archive else library,
+        tape=_plain_folder(archive, drives, site_buffer) if archive else library,
         tape_services=tape_services,
         tls=tls,
         free_ports=port == 0,
@@ -138,13 +143,14 @@ def init(
     common.emit(site.cluster, as_json, _describe(site.cluster, cluster))
 
 
-def _plain_folder(root: Path, drives: int) -> "CommandsConfig":
+def _plain_folder(root: Path, drives: int, is_buffer: bool) -> "CommandsConfig":
     from carousel.config import CommandsConfig
 
     if not root.is_dir():
         raise BadInput(f"--archive needs a folder, and {root} is none")
     return CommandsConfig(
         root=str(root.resolve()),
+        root_is_buffer=is_buffer or None,
         drives=drives,
         staged_bytes=FOLDER_STAGED_BYTES,
         poll_s=FOLDER_PAUSE_S,

@@ -50,6 +50,7 @@ class Durations:
     refusal_pause_s: float = 2  # a node that refused a copy gets no other for so long
     stray_read_s: float = 15  # a read may outlast its visit by this, beside its time on the drive
     move_check: Backoff = Backoff(0.1, 6)  # between looks for hot files on a node that departs
+    mirror_check_s: float = 1  # at least, between two searches for files that need mirrors
     move_s: float = 30  # for their moves to end, beside the time for their bytes
     tidy_stuck_s: float = 5  # a node that has not finished a portion of deletes then gets the next
     tidy_again_s: float = 1  # between two such portions for a node that is down, and yet answers

@@ -84,6 +84,7 @@ class Engine(Generic[S]):
             storage.Staged: self.scheduler.receive,
             storage.Removed: self.scheduler.receive,
             room.CopiesSynced: self.scheduler.receive,
+            room.MirrorsHeld: self.scheduler.receive,
             storage.MayUnlink: lambda peer, it: context.send(peer, storage.Unlink(it.turn)),
             storage.Restarting: lambda peer, _: context.presences.await_restart(peer),
             storage.Silence: self._silence,

@@ -77,6 +77,7 @@ class Scheduler(Observed):
             storage.Staged: self._staged,
             storage.Removed: self._removed,
             room.CopiesSynced: lambda peer, it: self.buffer.synced(self._store(peer), it),
+            room.MirrorsHeld: lambda p, it: self.mover.mirroring.told(self._store(p), p, it),
             storage.StorageHello: self._storage_hello,
             tape.TapeReport: self.visits.report,
             tape.TapeHello: self._tape_hello,
@@ -155,6 +156,7 @@ class Scheduler(Observed):
         self.queues.advance()
         if context.now >= self._round_at:
             self._round()
+        self.mover.mirroring.advance()
         # Before admission, whose budgets count what is still waiting.
         self.dispatcher.advance(self.group_room.left_bytes())
         self.giving_way.advance()  # after dispatch, so that only what is left over counts

@@ -55,6 +55,7 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
             delivery.OutputsDelivered,
             room.CopiesSynced,
             room.DiskRoom,
+            room.MirrorsHeld,
             storage.BarrierPassed,
             storage.CopyListing,
             storage.MayUnlink,

@@ -32,3 +32,24 @@ class CopiesSynced(Message):
 
     copies: list[int]
     refused: list[int] = []  # they cannot be fsynced, and are served until they are deleted
+
+
+class Mirrors(Message):
+    """Hold these further copies of much-read files, and no others. A mirror is served like any
+    copy, but no listing or Staged has it, and the node drops it when any other copy needs its room.
+    """
+
+    wanted: list[TakeCopy]
+
+
+class MirrorsHeld(Message):
+    """All the node's whole mirrors, as they were ordered. It follows each hello and each change."""
+
+    held: list[TakeCopy]
+    coming: list[TakeCopy] = []
+
+
+class PromoteMirror(Message):
+    """Make this mirror an ordinary copy, and report it in a Staged."""
+
+    copy: int

@@ -86,10 +86,18 @@ class Input(Row):
 
     edition: int = 0  # changes when the inventory's entry is corrected, and at a restore
     part: OutputPart | None = None  # in place of a staged copy: `file` and `copy` are then -1
+    mirrors: tuple[tuple[str, int], ...] = ()  # nodes and their copies of these bytes, to try first
 
     @property
     def holders(self) -> list[str]:
+        if self.mirrors:
+            return list(dict.fromkeys([*dict(self.mirrors), self.node]))
         return self.part.nodes if self.part else [self.node]
+
+    def at(self, node: str) -> "Input":
+        """Return the input as one of its `holders` has it."""
+        copy = dict(self.mirrors).get(node, self.copy)
+        return msgspec.structs.replace(self, node=node, copy=copy, mirrors=())
 
 
 class Attempt(Row):

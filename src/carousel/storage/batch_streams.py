@@ -64,6 +64,7 @@ class BatchServer:
         errand: list[Step] = []
         for copy in request.copies:
             try:
+                await self._buffer.look_at(copy)
                 path, entry = self._buffer.locate(copy)
             except CarouselError as error:
                 errand.append(steps.send(framed(wire.refusal(error))))

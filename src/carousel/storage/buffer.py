@@ -24,11 +24,19 @@ from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, 
 from carousel.eventlog import EventLog
 from carousel.net import descriptors
 from carousel.protocol.base import NO_CHECKSUM, Message
-from carousel.protocol.listing import Rows, among, joined, pack_listed, without_editions
+from carousel.protocol.listing import Rows, among, joined, pack_listed, without, without_editions
 from carousel.protocol.room import CopiesSynced
 from carousel.protocol.storage import Copy, CopyListing, ListCopies, NewsPace, Removed, Staged
 from carousel.storage import disk, old_copies
 from carousel.storage.batcher import Batcher, Done
+from carousel.storage.copy_files import (
+    Lapsed,
+    adler32_of,
+    confirm,
+    differences,
+    free,
+    tree_bytes,
+)
 from carousel.storage.copy_table import (
     NEW,
     OK,
@@ -67,6 +75,8 @@ _Job = tuple[Entry, bytes | None]  # write these bytes, or else unlink
 
 
 class Buffer:
+    is_on_own_disk = True
+
     def __init__(
         self, folder: Path, most_bytes: int, events: EventLog, send: Callable[[Message], None]
     ) -> None:
@@ -79,7 +89,7 @@ class Buffer:
         self.removals = Removals()
         self.parting = Parting[Entry](self._try_to_rename, send, self._free_later)
         self._share_bytes: int | None = None  # none until the leader has spoken
-        self._folder = folder
+        self.folder = folder
         self._prefix = f"{folder.absolute()}{os.sep}"
         self._events = events
         self._send = send
@@ -89,6 +99,9 @@ class Buffer:
         self._pack_at = MAX_IDLE_ENTRIES  # entries
         self._syncs = 0  # under way; they count on their entries to stay
         self._tombstones: OrderedDict[int, None] = OrderedDict()
+        # From their order until they are gone or promoted. An event is set when the wait is over.
+        self._mirrors: dict[int, asyncio.Event] = {}
+        self.on_mirror_ended: Callable[[int], None] = lambda _: None
         self._rechecks: dict[int, asyncio.Future[int]] = {}
         self._staged: list[Copy] = []  # these two are news that has not been sent yet
         self._removed: list[int] = []
@@ -116,6 +129,41 @@ class Buffer:
 
     def set_share(self, share_bytes: int) -> None:
         self._share_bytes = min(share_bytes, self.most_bytes)
+        self._drop_mirrors(self.used_bytes - self._share_bytes)
+
+    def expect_mirror(self, copy: int) -> bool:
+        """Treat this copy as a mirror when it comes. Return False if its number is spent."""
+        if is_new := not (self._entry(copy) or copy in self._tombstones):
+            self._mirrors[copy] = asyncio.Event()
+        return is_new
+
+    def coming_mirror(self, copy: int) -> asyncio.Event | None:
+        """If this copy is a mirror on its way, return what is set once it has come or failed."""
+        event = self._mirrors.get(copy)
+        return event if event and not event.is_set() else None
+
+    def promote(self, copy: int) -> None:
+        """Make a whole mirror an ordinary copy."""
+        if copy in self._mirrors and self.is_staged(copy):
+            self._staged.append(self._find(copy).listed)
+            self.flush()
+            self._end_mirror(copy)
+
+    def is_staged(self, copy: int) -> bool:
+        return (entry := self._entry(copy)) is not None and entry.state == "staged"
+
+    def _drop_mirrors(self, lacking_bytes: float) -> bool:
+        """Delete mirrors to free so many bytes. Say whether any room is about to come free."""
+        entries = [entry for entry in map(self._entry, list(self._mirrors)) if entry]
+        for entry in sorted(entries, key=lambda entry: (entry.state != "leaving", -entry.copy)):
+            if lacking_bytes > 0:
+                lacking_bytes -= entry.size
+                self.delete([entry.copy], "lost")
+        return bool(entries)
+
+    def _end_mirror(self, copy: int) -> None:
+        self._mirrors.pop(copy).set()
+        self.on_mirror_ended(copy)
 
     def set_read_floor(self, floor: int, spared: Iterable[int] = ()) -> None:
         """Transfers under way end too, since a new leader may know nothing of them."""
@@ -128,15 +176,15 @@ class Buffer:
 
     async def open(self) -> None:
         """Count the disk again, and keep every copy but those that are provably not whole."""
-        self._folder.mkdir(parents=True, exist_ok=True)
-        self.footprint.block_bytes = min(os.statvfs(self._folder).f_frsize, MAX_BLOCK_BYTES)
-        records, others = await waits.in_thread(partial(read_names, self._folder))
-        old_copies.give_editions(records, self._folder.parent)
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self.footprint.block_bytes = min(os.statvfs(self.folder).f_frsize, MAX_BLOCK_BYTES)
+        records, others = await waits.in_thread(partial(read_names, self.folder))
+        old_copies.give_editions(records, self.folder.parent)
         for name in others:  # not ours to remove, but on the disk that the cap is about
             log.warning(
                 "%s is not a staged copy, and counts against the share", self._prefix + name
             )
-            self.used_bytes += _tree_bytes(self._folder / name)
+            self.used_bytes += tree_bytes(self.folder / name)
         for row in without_editions(records).tolist() if self._events.kept else ():
             self._events.add("found", time.time(), *row)
         suffix, twice = records["suffix"], np.flatnonzero(np.diff(records["copy"]) == 0)
@@ -240,12 +288,14 @@ class Buffer:
         """The staged copies, and the others. It replaces any news not yet sent."""
         self._staged, self._removed = [], []
         others = [e.listed for e in self._entries.values() if e.state != "staged" and e.begun]
+        others = [row for row in others if row.copy not in self._mirrors]
         return self._staged_rows(self._table.records()), others
 
     def _staged_rows(self, records: Records) -> Rows:
         """Return these records of the table, and the staged copies that it lacks."""
         entries = (entry for entry in self._entries.values() if entry.state == "staged")
-        return joined(as_rows(records), pack_listed(e.listed for e in entries))
+        rows = joined(as_rows(records), pack_listed(e.listed for e in entries))
+        return without(rows, list(self._mirrors)) if self._mirrors else rows
 
     async def survey(self, ask: ListCopies) -> CopyListing:
         found, after = CopyListing(ask.token, b"", [], [], 0), ask.after_copy
@@ -265,7 +315,8 @@ class Buffer:
         """Copies come and go during the scan, so only what is odd in a second look counts."""
         self._pack()
         expected = self._table.records()
-        missing, sizes = await waits.in_thread(partial(_differences, self._folder, expected))
+        compare = partial(differences, self.folder, expected, self._counted_bytes)
+        missing, sizes = await waits.in_thread(compare)
         for copy in missing:
             self._entry(copy)
         for entry in list(self._entries.values()):
@@ -393,9 +444,9 @@ class Buffer:
         refused = [e for e in entries if e.state == "staged" and (e.suffix != "ok" or e.unchecked)]
         entries = [entry for entry in entries if entry.suffix == "ok" and not entry.unchecked]
         try:
-            await self._fsync(lambda: self._folder)
+            await self._fsync(lambda: self.folder)
         except OSError as error:
-            log.error("%s cannot be fsynced: %s", self._folder, error)
+            log.error("%s cannot be fsynced: %s", self.folder, error)
             refused, entries = refused + entries, []
         synced = [entry.copy for entry in entries if entry.state == "staged"]
         return CopiesSynced(synced, [entry.copy for entry in refused])
@@ -417,6 +468,9 @@ class Buffer:
         entry = self._find(copy)
         return self._path(entry), entry
 
+    async def look_at(self, copy: int) -> None:
+        """Raise if a copy that is about to be served has gone in a way that no open would show."""
+
     def reading(self, copy: int) -> FileIO:
         """Open a staged copy, or remove it if it is damaged. The caller closes the file."""
         return self._opened(self._find(copy))
@@ -425,7 +479,7 @@ class Buffer:
         """A fetcher found this copy bad. If so, remove it and raise Corrupt."""
         entry = self._find(copy)
         if copy not in self._rechecks:
-            future = self._loop.run_in_executor(None, _adler32_of, self._opened(entry))
+            future = self._loop.run_in_executor(None, adler32_of, self._opened(entry))
             future.add_done_callback(lambda _: self._rechecks.pop(copy))
             self._rechecks[copy] = future
         try:
@@ -460,6 +514,13 @@ class Buffer:
 
     def _path(self, entry: Entry) -> str:
         return self._prefix + entry.name
+
+    def _bytes_path(self, entry: Entry) -> str:
+        return self._path(entry)
+
+    @staticmethod
+    def _counted_bytes(item: os.DirEntry[str]) -> int:
+        return item.stat().st_size if item.is_file() else tree_bytes(Path(item))
 
     def _note(self, kind: str, entry: Entry, *more: object) -> None:
         self._events.add(kind, time.time(), entry.copy, entry.file, entry.size, *more)
@@ -503,6 +564,10 @@ class Buffer:
         if (known := self._entry(entry.copy)) and known.state == "staged":
             return None
         if refusal := self._refusal(entry.copy, entry.size):
+            if isinstance(refusal, NoRoom) and entry.copy not in self._mirrors:
+                over_bytes = self.used_bytes + entry.size - self.share_bytes
+                if self._drop_mirrors(over_bytes if over_bytes > 0 else entry.size):
+                    raise Unavailable(f"the storage node is making room for copy {entry.copy}")
             self._note("refused", entry)
             raise refusal
         self._enter(entry)
@@ -520,8 +585,11 @@ class Buffer:
         self._arriving_bytes -= entry.size
         entry.state, entry.unwritten = "staged", False
         self._note("staged", entry)
-        self._flush_soon()
-        self._staged.append(entry.listed)
+        if entry.copy in self._mirrors:
+            self._mirrors[entry.copy].set()
+        else:
+            self._flush_soon()
+            self._staged.append(entry.listed)
 
     def _flush_soon(self) -> None:
         if not (self._staged or self._removed):
@@ -535,7 +603,7 @@ class Buffer:
 
     def _opened(self, entry: Entry) -> FileIO:
         try:
-            file = FileIO(self._path(entry))
+            file = FileIO(self._bytes_path(entry))
         except OSError as error:
             if disk.is_damage(error):
                 raise self._unreadable(entry, error) from None
@@ -624,19 +692,19 @@ class Buffer:
             if data is not None:
                 streams.write_new(self._path(entry), data)
             elif entry.batched:
-                _confirm(entry, self._path(entry))
+                confirm(entry, self._path(entry))
                 os.unlink(self._path(entry))
                 entry.unlinked_at = time.time()
             else:
                 entry.unlinked_at = self._confirm_and_free(entry)
         except OSError as error:
             return disk.failure(error)
-        except _Lapsed as lapse:
+        except Lapsed as lapse:
             return lapse
         return None
 
     def _unlinked(self, entry: Entry, error: CarouselError | None) -> None:
-        if isinstance(error, _Lapsed):
+        if isinstance(error, Lapsed):
             self._keep(entry)
         elif error:
             self._chore(self._unlink(entry))
@@ -651,7 +719,7 @@ class Buffer:
                 at = await self._loop.run_in_executor(
                     self._unlinkers, self._confirm_and_free, entry
                 )
-            except _Lapsed:
+            except Lapsed:
                 return self._keep(entry)
             except OSError as error:
                 log.error("copy %d cannot be unlinked, and keeps its space: %s", entry.copy, error)
@@ -662,8 +730,8 @@ class Buffer:
                 return self._gone(entry, at)
 
     def _confirm_and_free(self, entry: Entry) -> float:
-        _confirm(entry, self._path(entry))
-        return _free(self._path(entry))
+        confirm(entry, self._path(entry))
+        return free(self._path(entry))
 
     def _keep(self, entry: Entry) -> None:
         self.parting.undo(entry, partial(self._kept, entry))
@@ -694,60 +762,11 @@ class Buffer:
         self._tombstones[copy] = None
         if len(self._tombstones) > MAX_TOMBSTONES:
             self._tombstones.popitem(last=False)
+        if copy in self._mirrors:
+            return self._end_mirror(copy)
         self._flush_soon()
         self._removed.append(copy)
 
 
-class _Lapsed(Conflict):
-    """The order to delete a copy no longer holds."""
-
-
-def _confirm(entry: Entry, path: str) -> None:
-    """A disk that hangs must do so here, and not in the unlink, which nothing could call back."""
-    if entry.order_holds:
-        with contextlib.suppress(OSError):
-            os.utime(path)
-        if not entry.order_holds():
-            raise _Lapsed(f"the delete of copy {entry.copy} came too late")
-
-
-def _free(path: str) -> float:
-    """Unlink a file, and empty it, or a stalled reader would keep its blocks on the disk."""
-    with contextlib.ExitStack() as afterwards:
-        try:
-            file = afterwards.enter_context(FileIO(path, "r+"))
-            afterwards.callback(file.truncate, 0)
-        except OSError as error:  # a file too damaged to open can still be unlinked
-            if descriptors.are_lacking(error):
-                with contextlib.suppress(FileNotFoundError):
-                    os.truncate(path, 0)
-        Path(path).unlink(missing_ok=True)
-    return time.time()
-
-
-def _adler32_of(file: FileIO) -> int:
-    with file:
-        return streams.adler32_of(os.dup(file.fileno()))
-
-
 def _deleted(entry: Entry) -> Conflict:
     return Conflict(f"copy {entry.copy} was deleted while it arrived")
-
-
-def _differences(folder: Path, expected: Records) -> tuple[list[int], dict[str, int]]:
-    """Return the copies that are not there as expected, and the size of each other entry."""
-    sizes, missing = {}, []
-    for item in os.scandir(folder):
-        with contextlib.suppress(FileNotFoundError):
-            sizes[item.name] = item.stat().st_size if item.is_file() else _tree_bytes(Path(item))
-    for first in range(0, len(expected), CHECKED_AT_ONCE):
-        for record in expected[first : first + CHECKED_AT_ONCE].tolist():
-            if sizes.get(name := name_of(record)) == record[2]:
-                del sizes[name]
-            else:
-                missing.append(record[0])
-    return missing, sizes
-
-
-def _tree_bytes(path: Path) -> int:
-    return sum(item.lstat().st_size for item in (path, *path.rglob("*")) if not item.is_dir())

@@ -239,6 +239,12 @@ class StorageClient:
 
         Returns the adler32 of the checked bytes as they came, whatever the disk makes of them.
         """
+        if source.mirrors:
+
+            def from_one(node: str) -> Awaitable[int]:
+                return self.fetch_to(source.at(node), path)
+
+            return await _patiently(lambda: self._from_any(source.holders, from_one), patience_s)
         if source.size <= SMALL_BYTES:
             path.write_bytes(data := await self.fetch(source, patience_s))
             return zlib.adler32(data)
@@ -258,6 +264,10 @@ class StorageClient:
             return adler32
 
         return await _patiently(lambda: self._from_any(source.holders, download), patience_s)
+
+    async def find(self, source: Input) -> wire.Reply:
+        """Ask for a staged copy's size, adler32 and path on its node."""
+        return await self._request(source.node, wire.FindCopy(source.copy))
 
     async def fetch_into(self, source: Input, sink: streams.Sink, node: str = "") -> None:
         """Stream an input to `sink`, which runs in a thread. The bytes are good if this returns."""

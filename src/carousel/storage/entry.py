@@ -155,6 +155,17 @@ class Arrival:
         except OSError as error:
             log.warning("the name of copy %d could not be fsynced: %s", self.entry.copy, error)
 
+    def pin(self, path: str, size: int, adler32: int, wanted_adler32: int) -> None:
+        """Write the path of a file that has this size and checksum, in place of its bytes."""
+        entry = self._spend(wanted_adler32)
+        check(entry, size, adler32, wanted_adler32)
+        entry.adler32 = adler32
+        with FileIO(self._prefix + entry.name, "x") as file:
+            streams.write_all(file, os.fsencode(path) + b"\0")
+            os.fsync(file.fileno())
+        rename(entry, self._prefix, adler32, "ok")
+        self.sync_name()  # or a power cut could leave the file online, with nobody to release it
+
     async def pour(self, errands: Errands, line: Line, start: bytes, adler32: int) -> None:
         """Do all of the above in one errand. The bytes are `start`, and then the line's."""
         entry = self._spend(adler32)

@@ -10,7 +10,7 @@ from io import FileIO
 from pathlib import Path
 from typing import TypeVar
 
-from carousel import own_files
+from carousel import own_files, streams
 from carousel.threads import Threads
 
 T = TypeVar("T")
@@ -18,6 +18,7 @@ T = TypeVar("T")
 SCHEME = "file://"  # before the path, which is not escaped
 SILENCE_S = 300.0
 PIECE_BYTES = 4 << 20
+SUMMED_BYTES = 256 << 20  # in one call, which must end within the silence
 MAX_THREADS = 256  # for each root
 
 
@@ -50,28 +51,54 @@ async def reading(
     is one of the cluster's own files, of which `own` names some.
     """
 
-    def find() -> tuple[FileIO, int]:
-        with contextlib.ExitStack() as undo:
-            file = undo.enter_context(FileIO(path))
-            found = Path(os.readlink(f"/proc/self/fd/{file.fileno()}"))
-            if not found.is_relative_to(os.path.realpath(root)):
-                raise Unreadable(f"{path} leads out of {root}, the `root` in [tape]")
-            if own_files.include(found, own):
-                raise Unreadable(f"{path} is among the cluster's own files")
-            size_bytes = os.fstat(file.fileno()).st_size
-            undo.pop_all()
-        return file, size_bytes
-
     async def pieces() -> AsyncIterator[bytes]:
         piece_bytes = min(PIECE_BYTES, size_bytes + 1)
         while piece := await _patiently(lambda: file.read(piece_bytes), root, path):
             yield piece
 
-    file, size_bytes = await _patiently(find, root, path)
+    file, size_bytes = await _patiently(functools.partial(_open, root, path, own), root, path)
     try:
         yield size_bytes, pieces()
     finally:
         threads_of(root).submit(file.close)
+
+
+async def examine(root: str, path: str, own: Sequence[Path], sums: bool) -> tuple[int, int | None]:
+    """Return the size of a file that `reading` would give, and its adler32 if `sums`."""
+    checksum = streams.Adler32()
+
+    def sum_more() -> bool:
+        space = memoryview(bytearray(min(streams.CACHED_BYTES, size_bytes + 1)))
+        for _ in range(SUMMED_BYTES // streams.CACHED_BYTES):
+            if not (count := file.readinto(space)):
+                return False
+            checksum.update(space[:count])
+        return file.tell() <= size_bytes
+
+    file, size_bytes = await _patiently(functools.partial(_open, root, path, own), root, path)
+    try:
+        while sums and await _patiently(sum_more, root, path):
+            pass
+    finally:
+        threads_of(root).submit(file.close)
+    return size_bytes, checksum.value if sums else None
+
+
+async def stat(root: str, path: str) -> os.stat_result:
+    return await _patiently(functools.partial(os.stat, path), root, path)
+
+
+def _open(root: str, path: str, own: Sequence[Path]) -> tuple[FileIO, int]:
+    with contextlib.ExitStack() as undo:
+        file = undo.enter_context(FileIO(path))
+        found = Path(os.readlink(f"/proc/self/fd/{file.fileno()}"))
+        if not found.is_relative_to(os.path.realpath(root)):
+            raise Unreadable(f"{path} leads out of {root}, the `root` in [tape]")
+        if own_files.include(found, own):
+            raise Unreadable(f"{path} is among the cluster's own files")
+        size_bytes = os.fstat(file.fileno()).st_size
+        undo.pop_all()
+    return file, size_bytes
 
 
 async def _patiently(work: Callable[[], T], root: str, path: str) -> T:

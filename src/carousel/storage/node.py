@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import logging
+import os
 import secrets
-import shutil
 import time
 from collections.abc import Awaitable, Callable, Coroutine
 from functools import partial
@@ -23,16 +23,17 @@ from carousel.protocol import listing
 from carousel.protocol import storage as m
 from carousel.protocol.base import Message
 from carousel.protocol.delivery import Order
-from carousel.protocol.room import SyncCopies, TakeCopy
+from carousel.protocol.room import Mirrors, PromoteMirror, SyncCopies, TakeCopy
 from carousel.protocol.worker import Input
-from carousel.storage import in_use, port_demux, probe, salvage, scrub, server
-from carousel.storage.buffer import Buffer
+from carousel.storage import in_use, mounted, port_demux, probe, salvage, scrub, server
 from carousel.storage.client import StorageClient
 from carousel.storage.entry import copy_of
 from carousel.storage.export import Exporter, identity
 from carousel.storage.last_share import LastShare
+from carousel.storage.mirrors import NodeMirrors
 from carousel.storage.output_index import Layout
 from carousel.storage.outputs import UNREADABLE_S, Damaged, Outputs
+from carousel.storage.pins import PinBuffer, buffer_of
 from carousel.storage.readers import Readers
 from carousel.storage.saved_holds import SavedHolds
 from carousel.storage.space import Space
@@ -105,14 +106,12 @@ class StorageNode:
             site, "node", self._hello, self._receive, data / "epoch", self._link_lost
         )
         self._link.heartbeat_ticks = 1
-        (folder := data / "buffer").mkdir(exist_ok=True)
-        # Some file systems give their size as 0.
-        most_bytes = min(self._config.buffer_bytes, shutil.disk_usage(folder).total or 2**63)
-        self.buffer = Buffer(folder, most_bytes, events, self._link.send)
+        self.buffer = buffer_of(site, self._config, data, events, self._link.send)
+        self._mirrors = NodeMirrors(self.buffer, self._take, self._spawn, self._link.send)
         self._last_share = LastShare(data / "share")
         self._saved_holds = SavedHolds(data / "holds")
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
-        self._space = Space(folder, self.buffer, self.outputs, self._link.send)
+        self._space = Space(self.buffer.folder, self.buffer, self.outputs, self._link.send)
         self._exporter = Exporter(site, name, self.outputs, data)
         self._client = StorageClient(site, "node")
         self._large_copies = asyncio.Semaphore(LARGE_COPIES_AT_ONCE)
@@ -213,17 +212,24 @@ class StorageNode:
         )
         for page in listing.paged(hello, staged):
             self._link.send(page)
+        self._mirrors.tell()
         return hello
 
     def _receive(self, message: Message) -> None:
         match message:
-            case m.Delete(copies, reason, sequence, unless_whole):
+            case m.Delete(copies, reason, sequence, unless_whole, spare):
                 holds = partial(self._order_holds, self._link.connection)
-                self.buffer.delete(copies, reason, sequence, unless_whole, holds)
+                self.buffer.delete(
+                    copies, "spare" if spare else reason, sequence, unless_whole, holds
+                )
             case m.Unlink(turn):
                 self.buffer.parting.answered(turn)
             case TakeCopy():
                 self._spawn(self._take(message))
+            case Mirrors():
+                self._mirrors.follow(message)
+            case PromoteMirror(copy):
+                self.buffer.promote(copy)
             case SyncCopies(copies):
                 self._answer(lambda: self.buffer.sync(copies))
             case m.Barrier(token):
@@ -306,8 +312,12 @@ class StorageNode:
             return order.size
 
         try:
-            await self.buffer.receive(copy_of(order), order.adler32, pour)
-        except CarouselError as error:
+            if isinstance(self.buffer, PinBuffer):
+                found = await self._client.find(source)
+                await self.buffer.pin(copy_of(order), found.adler32, os.fsdecode(found.path), True)
+            else:
+                await self.buffer.receive(copy_of(order), order.adler32, pour)
+        except (CarouselError, mounted.Unreadable) as error:
             log.info("cannot take a copy over", extra={"cause": str(error)})
             self.buffer.delete([order.copy], "lost", unless_whole=True)  # a refusal is news too
 

@@ -24,7 +24,7 @@ from yarl import URL
 
 from carousel import streams, waits
 from carousel.config import CommandsConfig, Site
-from carousel.errors import CarouselError, Corrupt, Unavailable
+from carousel.errors import CarouselError, Conflict, Corrupt, Unavailable
 from carousel.net import descriptors, open_data, steps
 from carousel.net.errands import Errands
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
@@ -34,6 +34,7 @@ from carousel.storage import disk, mounted, ranges, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.entry import Arrival, copy_of
 from carousel.storage.meter import Meter
+from carousel.storage.pins import OTHER_SETTINGS, PinBuffer
 from carousel.storage.trusts import Trusts
 from carousel.threads import Threads
 
@@ -216,6 +217,8 @@ class Puller:
             pull.task.add_done_callback(
                 lambda task: self._end(pull, _stopped() if task.cancelled() else task.exception())
             )
+        elif isinstance(self._buffer, PinBuffer):
+            raise Conflict(OTHER_SETTINGS)
         else:
             tls, stop = self.trusts.get(order.trust), partial(self._stop, pull)
             if not (arrival := self._buffer.expect(copy_of(order), stop)):
@@ -366,9 +369,8 @@ class Puller:
 
     async def _read_mounted(self, order: wire.PullCopy, path: str) -> None:
         """The node's own settings say where it may read, whatever the order says."""
-        if not self._roots:
+        if not (self._roots or isinstance(self._buffer, PinBuffer)):
             raise SourceBroke("its cluster.toml has no `root` in [tape]")
-        root = max(self._roots, key=lambda it: (PurePath(path).is_relative_to(it), len(it)))
         admitted = False
 
         async def pour(sink: streams.Sink) -> int:
@@ -380,6 +382,9 @@ class Puller:
             return poured_bytes
 
         try:
+            if isinstance(self._buffer, PinBuffer):
+                return await self._buffer.pin(copy_of(order), order.adler32, path)
+            root = max(self._roots, key=lambda it: (PurePath(path).is_relative_to(it), len(it)))
             async with mounted.reading(root, path, self._own) as (size_bytes, parts):
                 if size_bytes != order.size:
                     raise Corrupt(f"what was read has {size_bytes} bytes, not {order.size}")

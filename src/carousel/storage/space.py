@@ -54,9 +54,9 @@ class Space:
         with contextlib.suppress(OSError):
             for_buffer, for_outputs, shared = await asyncio.to_thread(self._look)
             staged_bytes, staged_files, stored_bytes = map(min, before, self._holdings())
-            self._limit_buffer(
-                _Room(for_buffer.bytes + staged_bytes, for_buffer.files + staged_files), shared
-            )
+            if self._buffer.is_on_own_disk:
+                room = _Room(for_buffer.bytes + staged_bytes, for_buffer.files + staged_files)
+                self._limit_buffer(room, shared)
             least_bytes = max(LEAST_FREE_BYTES - shared * staged_bytes, LAST_FREE_BYTES)
             least_files = max(LEAST_FREE_FILES - shared * staged_files, LAST_FREE_FILES)
             full = for_outputs.bytes < least_bytes or for_outputs.files < least_files
@@ -64,7 +64,7 @@ class Space:
 
     def _holdings(self) -> tuple[int, int, int]:
         buffer, footprint = self._buffer, self._buffer.footprint
-        staged_bytes = buffer.written_bytes + footprint.slack_bytes
+        staged_bytes = (buffer.written_bytes + footprint.slack_bytes) * buffer.is_on_own_disk
         return staged_bytes, footprint.files, self._outputs.used_bytes
 
     def _limit_buffer(self, room: _Room, shared: bool) -> None:

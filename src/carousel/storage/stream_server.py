@@ -214,6 +214,7 @@ class StreamServer:
                 await asyncio.wait([task])
 
     async def _find(self, pipe: Pipe, copy: int) -> None:
+        await self._buffer.look_at(copy)
         path, entry = self._buffer.locate(copy)
 
         def tell(path: str) -> Step:
@@ -225,6 +226,8 @@ class StreamServer:
                 await self._run(pipe, tell(str(file.name)))
 
     async def _download(self, pipe: Pipe, request: Get) -> None:
+        if isinstance(request, wire.GetCopy) and (came := self._buffer.coming_mirror(request.copy)):
+            await self._busy(pipe, came.wait())
         await self._turn(pipe)
         try:
             if isinstance(request, wire.GetCopy):
@@ -238,6 +241,7 @@ class StreamServer:
             await self._doubt(request)
 
     async def _send_copy(self, pipe: Pipe, request: wire.GetCopy) -> Outcome:
+        await self._buffer.look_at(request.copy)
         path, entry = self._buffer.locate(request.copy)
         key = self._open(pipe, entry.size)
         head = wire.Reply(size=entry.size, adler32=entry.adler32, open_key=key)

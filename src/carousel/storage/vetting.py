@@ -13,11 +13,11 @@ from carousel.storage.readers import Readers
 MAX_ID = 2**63 - 1
 
 _READ_OUTPUTS = (wire.GetOutput, wire.CheckOutput)
-_READ_ALL = (wire.GetCopy, wire.CheckCopy, *_READ_OUTPUTS)
+_READ_ALL = (wire.GetCopy, wire.FindCopy, wire.CheckCopy, *_READ_OUTPUTS)
 # The tape service and other storage nodes share the role `node`.
 MAY_ASK: dict[Role, tuple[type, ...]] = {
     "node": (wire.PutCopy, wire.PullCopy, wire.DropPull, wire.PutTrust, *_READ_ALL),
-    "worker": (wire.PutOutput, wire.FindCopy, wire.HoldRoom, *_READ_ALL),
+    "worker": (wire.PutOutput, wire.HoldRoom, *_READ_ALL),
     "operator": _READ_OUTPUTS,
 }
 MAY_ASK["worker"] += wire.GetCopies, wire.PutOutputs

@@ -17,6 +17,7 @@ from carousel.storage.wire import SMALL_BYTES
 from carousel.tape.backend import Send, hello_of, wait_until
 from carousel.tape.cartridge import CHUNK_BYTES, Extent
 from carousel.tape.courier import Courier
+from carousel.tape.library_disk import LibraryDisk
 from carousel.tape.machine import Machine, damage, timing_of
 from carousel.tape.server import Servers
 
@@ -67,6 +68,7 @@ class Library(Machine):
         super().__init__(config, folder, events)
         self._courier, self._send, self._tasks = courier, send, tasks
         self._servers = servers
+        self._disk = LibraryDisk(Path(config.disk), courier.deliver) if config.disk else None
         self._transfers: dict[int, _Transfer] = {}
         self._load: Counter[str] = Counter()  # files on their way, by server
         self._backlogs = [_Backlog() for _ in range(config.drives)]
@@ -182,6 +184,8 @@ class Library(Machine):
 
     async def _hand_over(self, transfer: _Transfer, how: str | None) -> ReadFailure | None:
         read, broke, statuses = transfer.read, "", set()
+        if self._disk:
+            return await self._disk.hand_over(read, transfer.extent, how)
         if read.size <= SMALL_BYTES:
             try:
                 return await self._courier.deliver(read, damage(transfer.extent.read(), how))

@@ -91,7 +91,7 @@ class _Service:
             record = stack.enter_context(contextlib.closing(Record(data)))
             disk = stack.enter_context(contextlib.closing(OwnDisk(data, durable=True)))
             self._lookout.probe_own_disk = disk.probe
-            copier = Copier(remote, courier, events)
+            copier = Copier(remote, courier, events, bool(site.cluster.site_buffer))
             self._backend = Gateway(tape, remote, record, events, copier, send, tasks)
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:

@@ -23,6 +23,7 @@ def _key(wanted: Input) -> _Key:
 @dataclass(slots=True)
 class _Entry(Generic[T]):
     size: int
+    keys: list[_Key]  # its own, and those of later copies with the same bytes
     users: int = 0
     value: T | None = None
     loading: asyncio.Lock = field(default_factory=asyncio.Lock)
@@ -34,11 +35,25 @@ class Cache(Generic[T]):
     def __init__(self, limit_bytes: int, evict: Callable[[T], None]) -> None:
         self._limit_bytes, self._evict = limit_bytes, evict
         self._entries: OrderedDict[_Key, _Entry[T]] = OrderedDict()
+        self._by_key: dict[_Key, _Entry[T]] = {}
+        self._latest: dict[tuple[int, str, int], _Entry[T]] = {}  # by its key without the copy
         self.size_bytes = 0
 
     def has(self, wanted: Input) -> bool:
-        entry = self._entries.get(_key(wanted))
+        entry = self._by_key.get(_key(wanted))
         return entry is not None and entry.value is not None
+
+    def of_another_copy(self, wanted: Input) -> T | None:
+        """If the input is unknown here, return what is cached of another copy of its file."""
+        entry = self._latest.get((key := _key(wanted))[:3])
+        is_other = entry and key not in self._by_key and entry.size == wanted.size
+        return entry.value if entry and is_other else None
+
+    def accept(self, wanted: Input, value: T) -> None:
+        """Let what `of_another_copy` has returned stand for this input too."""
+        if self.of_another_copy(wanted) == value:
+            entry = self._by_key[_key(wanted)] = self._latest[_key(wanted)[:3]]
+            entry.keys.append(_key(wanted))
 
     @asynccontextmanager
     async def hold(
@@ -46,14 +61,15 @@ class Cache(Generic[T]):
     ) -> AsyncIterator[T | None]:
         """Yields None for a file that is not shared or has no room: fetch that one yourself."""
         file = _key(wanted)
-        entry = self._entries.get(file)
+        entry = self._by_key.get(file)
         if entry is None:
             if not wanted.shared or not self._make_room(wanted.size):
                 yield None
                 return
-            entry = self._entries[file] = _Entry(wanted.size)
+            entry = self._entries[file] = _Entry(wanted.size, [file])
+            self._by_key[file] = self._latest[file[:3]] = entry
             self.size_bytes += wanted.size
-        self._entries.move_to_end(file)
+        self._entries.move_to_end(file := entry.keys[0])
         entry.users += 1
         try:
             # If the first user fails or is cancelled, the next one loads the file.
@@ -68,7 +84,7 @@ class Cache(Generic[T]):
 
     def reject(self, wanted: Input, value: T) -> None:
         """For one who holds it, and finds it gone or changed. The next user loads it again."""
-        entry = self._entries[_key(wanted)]
+        entry = self._by_key[_key(wanted)]
         if entry.value == value:
             entry.value = None
             self._evict(value)
@@ -89,6 +105,10 @@ class Cache(Generic[T]):
 
     def _drop(self, file: _Key) -> None:
         entry = self._entries.pop(file)
+        for key in entry.keys:
+            del self._by_key[key]
+        if self._latest.get(file[:3]) is entry:
+            del self._latest[file[:3]]
         self.size_bytes -= entry.size
         if entry.value is not None:
             self._evict(entry.value)

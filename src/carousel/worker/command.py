@@ -66,6 +66,10 @@ class CommandRunner:
     ) -> None:
         if not str(scratch.resolve()).isprintable():  # say, with bytes that are not UTF-8
             raise BadInput(f"cannot use {str(scratch)!r} for scratch: its path is not plain text")
+        site_buffer = site and site.cluster.site_buffer and site.cluster.site_buffer.resolve()
+        if site_buffer and scratch.resolve().is_relative_to(site_buffer):
+            why = f"no task may write under {site_buffer}, which is the buffer"
+            raise BadInput(f"cannot use {scratch} for scratch: {why}. Give another --scratch")
         with using_scratch(scratch):
             self._root = root = tempfile.mkdtemp(prefix="carousel-", dir=scratch.resolve())
         # Shorter than attempts' numbers, since a socket in `TMPDIR` has only 107 bytes of path.
@@ -74,6 +78,7 @@ class CommandRunner:
         self._processes = processes = Processes(Path(root), cluster_id, modules)
         encoded = {os.fsencode(name): os.fsencode(value) for name, value in environment.items()}
         processes.setup = replace(processes.setup, environment=encoded, slot_cores=slot_cores)
+        processes.setup.site_buffer = os.fsencode(site_buffer or "")
         self.guard = Guard(self.shed)
         processes.on_gone, processes.on_growth = self._shepherd_is_gone, self.guard.look_now
         self._token = self._give_access(site) if site else str

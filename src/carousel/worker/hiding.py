@@ -6,6 +6,7 @@ This file imports only the standard library, as the warden does.
 import contextlib
 import ctypes
 import os
+import re
 import struct
 
 from carousel.worker.seccomp import PR_SET_NO_NEW_PRIVS
@@ -16,6 +17,7 @@ MS_REMOUNT, MS_PRIVATE, MS_SHARED, MNT_DETACH = 0x20, 0x4_0000, 0x10_0000, 0x2
 LOCKED_FLAGS = os.ST_NOSUID | os.ST_NODEV | os.ST_NOEXEC  # a user namespace may not lift these
 CREATE_RULESET, ADD_RULE, RESTRICT_SELF, PATH_BENEATH = 444, 445, 446, 1  # on every architecture
 READ_FILE, REMOVE_DIR, REFER = 1 << 2, 1 << 4, 1 << 13  # the last two also govern renaming
+WRITE_FILE, CHANGE_FOLDER, TRUNCATE = 1 << 1, 0x1FF << 4, 1 << 14  # the last came with version 3
 CAPABILITIES_V3 = 0x2008_0522
 # CHOWN, DAC_OVERRIDE, FOWNER, FSETID, NET_BIND_SERVICE, IPC_LOCK, SYS_NICE, SYS_RESOURCE, and
 # SETFCAP, without which root cannot enter a user namespace. None leads past a mount or a rule.
@@ -63,8 +65,27 @@ def freeze(folder: str, target: str) -> None:
     """
     bind(folder, target)
     _mount("none", target, MS_PRIVATE)
-    kept = os.statvfs(target).f_flag & LOCKED_FLAGS
-    _mount("none", target, MS_REMOUNT | MS_BIND | MS_RDONLY | kept)
+    _make_read_only(target)
+
+
+def freeze_tree(folder: str) -> None:
+    """Make a folder read-only, with all that is mounted inside it. Call it only after `cover`."""
+    _mount(folder, folder, MS_BIND | MS_REC)
+    _mount("none", folder, MS_PRIVATE | MS_REC)
+    with open("/proc/self/mounts", "rb") as table:
+        escaped = [line.split()[1] for line in table]
+    for point in (os.fsdecode(re.sub(rb"\\(\d{3})", _unescaped, it)) for it in escaped):
+        if f"{point}/".startswith(f"{folder}/") and os.path.exists(point):
+            _make_read_only(point)
+
+
+def _unescaped(octal: re.Match[bytes]) -> bytes:
+    return bytes([int(octal[1], 8)])
+
+
+def _make_read_only(mount_point: str) -> None:
+    kept = os.statvfs(mount_point).f_flag & LOCKED_FLAGS
+    _mount("none", mount_point, MS_REMOUNT | MS_BIND | MS_RDONLY | kept)
 
 
 def bind(source: str, target: str) -> None:
@@ -103,7 +124,17 @@ def forbid(paths: list[str]) -> None:
 
     Landlock can only allow, so this allows all that lies beside the way to these paths now.
     """
-    rights = READ_FILE | REMOVE_DIR | REFER
+    _forbid(paths, READ_FILE, REMOVE_DIR)
+
+
+def forbid_writes(paths: list[str]) -> None:
+    """As `forbid`, but the files can still be read. No rule covers their modes and times."""
+    version = _call("use Landlock (Linux 5.19)", CREATE_RULESET, 0, 0, 1)
+    _forbid(paths, WRITE_FILE | TRUNCATE * (version >= 3), CHANGE_FOLDER)
+
+
+def _forbid(paths: list[str], file_rights: int, folder_rights: int) -> None:
+    rights = file_rights | folder_rights | REFER
     rules = _call("use Landlock (Linux 5.19)", CREATE_RULESET, struct.pack("Q", rights), 8, 0)
     above = {path[:at] or "/" for path in paths for at, letter in enumerate(path) if letter == "/"}
     _allow(rules, "/", REFER)
@@ -112,7 +143,7 @@ def forbid(paths: list[str]) -> None:
             for entry in entries:
                 if entry.path not in above and entry.path not in paths and not entry.is_symlink():
                     with contextlib.suppress(OSError):
-                        _allow(rules, entry.path, rights if entry.is_dir() else READ_FILE)
+                        _allow(rules, entry.path, rights if entry.is_dir() else file_rights)
     _call("apply Landlock's rules", RESTRICT_SELF, rules, 0)
     os.close(rules)
 

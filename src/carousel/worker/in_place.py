@@ -1,4 +1,4 @@
-"""Lets a command read files where they lie: in a node's buffer, or in the worker's cache.
+"""Lets a command read files where they lie: in the buffer, or in the worker's cache.
 
 Only a campaign with `in_place = true` does. Such an input is first a symbolic link. For the time of
 the command, a read-only mount covers the link (see read_only.py). The shepherd also mounts the
@@ -30,12 +30,13 @@ SETTLED = ".ok"  # a copy with any other ending is about to be renamed
 # An unchanged file is summed again after so many times as long as its last sum took, to find rot.
 TRUST_FACTOR = 100
 
-Stamp = tuple[int, ...]  # a file's size, inode, time of last write, and time of last change
+Stamp = tuple[int, ...]  # a file's size, inode and times, and whether an HSM may have evicted it
 
 
 class InPlace:
-    def __init__(self, heritage: Heritage, may_mount: bool) -> None:
+    def __init__(self, heritage: Heritage, may_mount: bool, site_buffer: str = "") -> None:
         self._heritage, self._may_mount = heritage, may_mount
+        self._site_buffer = site_buffer
         self._lock = threading.Lock()  # inputs are linked on several threads
         self._staged: dict[str, Stamp] = {}  # the present attempt's copies, by their own path
         self._cached: dict[str, Stamp] = {}  # likewise its cached files
@@ -155,7 +156,10 @@ class InPlace:
 
     def _opened(self, copy: str, size_bytes: int) -> FileIO:
         """Open a copy through a mount that takes no write, and note how it stands."""
-        if not (self._may_mount and copy.endswith(SETTLED)):
+        is_at_site = self._site_buffer and os.path.realpath(copy).startswith(
+            f"{self._site_buffer}/"
+        )
+        if not (self._may_mount and (is_at_site if self._site_buffer else copy.endswith(SETTLED))):
             raise OSError(f"{copy} cannot be read in place")
         with self._lock:
             folder, is_writable = os.path.dirname(copy), not hiding.is_read_only(copy)
@@ -186,4 +190,5 @@ def _present_stamp(path: str) -> Stamp:
 
 def _stamp(file: FileIO) -> Stamp:
     found = os.fstat(file.fileno())
-    return found.st_size, found.st_ino, found.st_mtime_ns, found.st_ctime_ns
+    times = found.st_mtime_ns, found.st_ctime_ns
+    return found.st_size, found.st_ino, *times, streams.may_be_stub(found)

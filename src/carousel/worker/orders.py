@@ -43,6 +43,7 @@ class Setup(_Message):
     landlock: bool = False  # hides them, in place of mounts
     may_trace: bool = True
     access: tuple[bytes | None, str | None] | None = None  # the authority's file, and the proxy
+    site_buffer: bytes = b""  # the real path of the site's disk, if that is the buffer
 
 
 class Order(_Message):

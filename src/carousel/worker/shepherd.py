@@ -75,14 +75,19 @@ class Shepherd:
             path = Path(os.fsdecode(authority)) if authority else None
             self._transfers = transfers.Transfers(path, proxy)
         hidden, self._cannot_hide = list(map(os.fsdecode, setup.hidden)), ""
+        site_buffer = os.fsdecode(setup.site_buffer)
         try:
             if hidden and not setup.landlock:
                 hiding.cover(hidden, setup.label)
+                if os.path.isdir(site_buffer):
+                    hiding.freeze_tree(site_buffer)
+                elif site_buffer:  # the shepherd is replaced once the folder appears
+                    hidden.append(site_buffer)
         except OSError as error:
             self._cannot_hide = str(error)
         has_own_mounts = bool(hidden) and not (setup.landlock or self._cannot_hide)
         self._heritage = heritage.Heritage(hidden, has_own_mounts)
-        self._in_place = InPlace(self._heritage, has_own_mounts)
+        self._in_place = InPlace(self._heritage, has_own_mounts, site_buffer)
         self._signals = select.poll()
         self._signals.register(self._woken, select.POLLIN)
         self._began, self._has_spoken = 0.0, True  # of the present command

@@ -5,12 +5,13 @@ import itertools
 import logging
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 
 from msgspec.structs import replace
 
+from carousel.errors import CarouselError
 from carousel.protocol.worker import Input
 from carousel.storage.client import SMALL_BYTES, StorageClient
 from carousel.waits import in_thread
@@ -81,6 +82,7 @@ class Staging:
         paths: list[str] = []
 
         async def hold(place: int) -> None:
+            await self._follow_move(inputs[place], storage)
             held = self.cache.hold(inputs[place], partial(self._load, inputs[place], storage))
             is_large = inputs[place].size > COPIED_BYTES
             if cached := await (attempt_holds if is_large else holds).enter_async_context(held):
@@ -120,6 +122,16 @@ class Staging:
             await _slot(job)  # or else each attempt that fetches ahead would need copies too
             await for_each(list(lent), lend)
         return list(lent)
+
+    async def _follow_move(self, wanted: Input, storage: StorageClient) -> None:
+        """Keep using a cached file whose copy has been replaced by one with the same checksum.
+        Otherwise every worker would fetch the file again at the same moment.
+        """
+        is_large = wanted.size > COPIED_BYTES and not wanted.part
+        if is_large and (cached := self.cache.of_another_copy(wanted)):
+            with suppress(CarouselError):
+                if (await storage.find(wanted)).adler32 == cached.adler32:
+                    self.cache.accept(wanted, cached)
 
     def _reject(self, wanted: Input, cached: Source) -> None:
         # It may have rotted, or a site's cleaner may have removed it.

@@ -41,7 +41,7 @@ from carousel.core.plan.demand import Flags, Ints
 from carousel.locality import prefetch
 from carousel.protocol import listing, storage
 from carousel.protocol.listing import NO_ROWS, Rows, among, bytes_of, without
-from carousel.protocol.room import CopiesSynced, SyncCopies
+from carousel.protocol.room import CopiesSynced, SyncCopies, TakeCopy
 
 SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worker's cache
 MAX_DELETES_PER_MESSAGE = 20_000
@@ -54,6 +54,7 @@ class Verdict(IntEnum):
     KEEP = auto()
     RELEASED = auto()  # no task claims its file
     LOST = auto()  # it is a spare, is out of date, or leaves the buffer no way to finish
+    SPARE = auto()  # as LOST is sent, if another copy of the same bytes counts
     ABANDONED = auto()  # its read was given up, so the node keeps it if it has come whole after all
 
 
@@ -176,6 +177,11 @@ class Buffer(Room):
         store.used_bytes += old.size
         self.used_bytes += old.size
         return copy
+
+    def order_to_take(self, number: int, old: Copy) -> TakeCopy:
+        """Return the order for a node to make a copy with this number from a staged copy."""
+        adler32, edition = self._files.adler32.item(old.file), self._files.floor.item(old.file)
+        return TakeCopy(number, old.file, old.size, adler32, old.store.name, old.id, edition)
 
     def give_up_second(self, copy: Copy) -> None:
         if copy.state is MOVING:
@@ -670,13 +676,17 @@ class Buffer(Room):
                 store.marked[copy.id] = copy
                 unsynced.append(other)
             else:
-                numbers[verdict].append(copy.id)
+                is_spare = verdict is Verdict.LOST and self._has_stand_in(copy)
+                numbers[Verdict.SPARE if is_spare else verdict].append(copy.id)
                 if verdict is Verdict.LOST and copy.id not in self._evicted:
                     self._spares[copy.id] = copy
         for verdict, its in numbers.items():
             self._send(peer, its, verdict)
         self._ask_to_sync(unsynced)
         return kept
+
+    def _has_stand_in(self, copy: Copy) -> bool:
+        return self._is_valid(copy) and copy.file in self.by_file
 
     def _unsynced_stand_in(self, copy: Copy) -> Copy | None:
         """A spare stays until the copy that it goes for would outlive a power cut."""
@@ -700,6 +710,7 @@ class Buffer(Room):
                 numbers[first : first + MAX_DELETES_PER_MESSAGE],
                 "released" if verdict is Verdict.RELEASED else "lost",
                 unless_whole=verdict is Verdict.ABANDONED,
+                spare=verdict is Verdict.SPARE,
             )
             self._context.send(peer, order)
 

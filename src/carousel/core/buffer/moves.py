@@ -12,10 +12,10 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
+from carousel.core.buffer.mirrors import Mirroring
 from carousel.core.buffer.store import DELETING, GONE, MOVING, STAGED, Copy, Store
 from carousel.core.context import Context
 from carousel.core.peers.presence import Presence
-from carousel.protocol.room import TakeCopy
 
 MAX_MOVES = 64  # at once: from one node that departs, or for workers
 STUCK_TRIES = 3  # in a row, in which every move failed
@@ -41,6 +41,7 @@ def _is_moving(departure: _Departure) -> bool:
 class Mover:
     def __init__(self, context: Context, buffer: Buffer) -> None:
         self._context, self._buffer, self._files = context, buffer, context.catalog.files
+        self.mirroring = Mirroring(context, buffer)
         self._departures: dict[Store, _Departure] = {}
         # By the nodes that workers complain of: the files that wait to leave them, and for whom.
         self._wanted: dict[frozenset[str], OrderedDict[int, Presence]] = {}
@@ -95,7 +96,8 @@ class Mover:
         while wanted:
             file, worker = next(iter(wanted.items()))
             fits = self._files.size[file] <= max(rooms, default=0)
-            if fits and file not in self._coming and self.out_of_reach([file], worker):
+            is_missed = fits and file not in self._coming and self.out_of_reach([file], worker)
+            if is_missed and not self.mirroring.brings_within_reach(file, shunned):
                 if len(self._coming) >= MAX_MOVES:
                     return
                 if not (new := self._move(self._buffer.by_file[file], self._failures, shunned)):
@@ -148,8 +150,5 @@ class Mover:
     ) -> Copy | None:
         new = self._buffer.reserve_second(old, failures, shunned)
         if new and (peer := new.store.node.peer) is not None:
-            adler32 = self._files.adler32.item(old.file)
-            source, edition = (old.store.name, old.id), self._files.floor.item(old.file)
-            order = TakeCopy(new.id, old.file, old.size, adler32, *source, edition)
-            self._context.send(peer, order)
+            self._context.send(peer, self._buffer.order_to_take(new.id, old))
         return new

@@ -21,6 +21,8 @@ class Room:
         self._open: list[Store] = []
         self._turn = 0
         self._seen: object = None
+        self.mirrored: dict[int, list[tuple[str, int]]] = {}  # by copy: each node and copy to read
+        self._mirror_bytes: dict[Store, int] = {}  # which count as free
 
     @property
     def free_bytes(self) -> int:
@@ -59,6 +61,23 @@ class Room:
         self.room_bytes = sum(store.room_bytes for store in self._open)
         return True
 
+    @property
+    def mirror_bytes(self) -> int:
+        """The part of `free_bytes` that mirrors use. A read that takes it ends a mirror."""
+        return sum(self._mirror_bytes.values())
+
+    def offer_mirrors(
+        self, mirrored: dict[int, list[tuple[str, int]]], mirror_bytes: dict[Store, int]
+    ) -> None:
+        self.mirrored = mirrored
+        self._mirror_bytes = {store: size for store, size in mirror_bytes.items() if size}
+
+    def mirrors_for(self, copy: int, turn: int) -> tuple[tuple[str, int], ...]:
+        """Return two sources of a staged copy's bytes, so that turns spread over all of them."""
+        if not (sources := self.mirrored.get(copy)):
+            return ()
+        return sources[turn % len(sources)], sources[(turn + 1) % len(sources)]
+
     def pack(self, packing: bool) -> None:
         """Put each copy on the fullest node that has room, which keeps the largest gaps whole."""
         self.packing = packing
@@ -84,6 +103,9 @@ class Room:
             )
         elif other.used_bytes * store.room_bytes < store.used_bytes * other.room_bytes:
             store = other
+        mirrors = self._mirror_bytes
+        if store in mirrors and store.used_bytes + mirrors[store] + size > store.room_bytes:
+            store = max(stores, key=lambda s: s.room_bytes - s.used_bytes - mirrors.get(s, 0))
         if store.used_bytes + size > store.room_bytes:
             store = max(stores, key=lambda store: store.room_bytes - store.used_bytes)
             if store.used_bytes + size > store.room_bytes:

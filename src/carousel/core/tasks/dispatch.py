@@ -451,7 +451,12 @@ class Dispatcher:
                     break
                 store, shared = stores[holder[file] - 1], claims[file] >= SHARED_CLAIMS
                 copy = store.table.get(file)
-                inputs.append(Input(file, copy[0], store.name, copy[2], shared, "", floors[file]))
+                mirrors = self._buffer.mirrors_for(copy[0], attempt) if shared else ()
+                inputs.append(
+                    Input(
+                        file, copy[0], store.name, copy[2], shared, "", floors[file], None, mirrors
+                    )
+                )
             else:
                 if outputs:
                     inputs += outputs

@@ -465,10 +465,13 @@ class Gateway:
     async def _copy(self, job: Job, hold: Hold | None, news: News) -> None:
         """A hold that is not `named` after our request is a count, which eviction has wiped."""
         await self._connected.wait()
+        if hold and self._copier.hands_over:
+            await self._holds.disown(hold)
         evicted = not await self._try_copying(job)
         if self._blocked.pop(job, None):
             self._calls.changed.set()
-        if hold and evicted and not news.named:
+        is_the_nodes = job.delivered and self._copier.hands_over
+        if hold and (is_the_nodes or (evicted and not news.named)):
             self._holds.drop([hold])
         elif hold:
             self._holds.let_go(hold, news)
@@ -511,6 +514,7 @@ class Gateway:
 
     def _copied(self, job: Job, failure: ReadFailure | None) -> None:
         if failure is None:
+            job.delivered = True
             self._count(None)
             self._finish(job, None)
         elif failure.cause == "node":

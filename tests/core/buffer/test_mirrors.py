@@ -1,0 +1,143 @@
+"""A much-read file is on several nodes, in room that nothing else needs."""
+
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from carousel.core.buffer import mirrors
+from carousel.protocol.commands import ChangeNode, Limit
+from carousel.protocol.room import Mirrors, MirrorsHeld, PromoteMirror
+from carousel.protocol.tape import Read
+from tests.support.node_faults import bring_back, holder
+from tests.support.scheduler import FILE_BYTES, Site, tidy
+
+
+class Mirroring:
+    """Lets a simulated node hold mirrors, which come at once."""
+
+    def __init__(self, node):
+        self.node, self.held = node, []
+        self._greet, self._receive = node.greet, node.receive
+        node.greet, node.receive = self.greet, self.receive
+        node.send(MirrorsHeld([]))
+
+    def greet(self, now):
+        self._greet(now)
+        self.node.send(MirrorsHeld(self.held))
+
+    def receive(self, message, now):
+        if isinstance(message, Mirrors):
+            self.held = message.wanted
+        elif isinstance(message, PromoteMirror):
+            (it,) = [it for it in self.held if it.copy == message.copy]
+            self.held = [other for other in self.held if other is not it]
+            read = Read(it.copy, it.file, it.size, it.adler32, self.node.name, "", it.edition)
+            assert self.node.admit(read, now) and self.node.complete(it.copy)
+            self.node.flush()
+        else:
+            return self._receive(message, now)
+        self.node.send(MirrorsHeld(self.held))
+
+
+def sharing_one_file(monkeypatch, share=100):
+    monkeypatch.setattr(mirrors, "CLAIMS_PER_MIRROR", 150)
+    site = Site(tidy(200), shares=[share] * 4)
+    nodes = [Mirroring(node) for node in site.nodes.storage.values()]
+    site.submit("reco", [[0, file] for file in range(1, 200)])
+    site.until(lambda: site.runs)
+    site.wait(2)
+    return site, nodes
+
+
+def with_mirrors(nodes):
+    return [it.node for it in nodes if it.held and it.node.alive]
+
+
+def test_attempts_are_spread_over_all_holders_and_the_mirrors_go_with_the_file(monkeypatch):
+    site, nodes = sharing_one_file(monkeypatch)
+    holders = {node.name for node in (*with_mirrors(nodes), holder(site, 0))}
+    assert len(holders) == 3 and {it.file for node in nodes for it in node.held} == {0}
+    firsts = Counter()
+    site.started = lambda run: firsts.update(run.attempt.inputs[0].holders[:1])
+    site.finish()
+    assert firsts.keys() == holders and max(firsts.values()) < 80
+    assert not with_mirrors(nodes) and site.reads[0] == 1
+
+
+@pytest.mark.parametrize("with_the_leader", [False, True])
+def test_a_mirror_takes_the_place_of_a_lost_copy_with_no_read_from_tape(
+    monkeypatch, with_the_leader
+):
+    site, nodes = sharing_one_file(monkeypatch)
+    site.tell("reco", "pause")
+    site.command(Limit(drives=0))
+    (lost := holder(site, 0)).kill(site.now)
+    if with_the_leader:
+        site.fail_over()
+    site.wait(site.engine.context.durations.storage_grace_s + 5)
+    assert site.engine.scheduler.buffer.servable[0] and len(with_mirrors(nodes)) == 2
+    assert site.engine.scheduler.buffer.by_file[0].store.name != lost.name
+    bring_back(site, lost)
+    site.command(Limit(drives=2))
+    site.tell("reco", "resume")
+    site.finish()
+    site.until(lambda: site.nodes.empty)
+    assert site.reads[0] == 1
+
+
+def test_a_failover_or_a_brief_absence_leaves_the_copy_that_tasks_may_be_reading(monkeypatch):
+    site, nodes = sharing_one_file(monkeypatch)
+    before = [it.held for it in nodes], site.engine.scheduler.buffer.by_file[0].id
+    site.fail_over()
+    site.wait(5)
+    (node := holder(site, 0)).kill(site.now)
+    site.wait(5)
+    bring_back(site, node)
+    site.wait(5)
+    assert ([it.held for it in nodes], site.engine.scheduler.buffer.by_file[0].id) == before
+
+
+def test_mirrors_use_no_room_that_is_booked_and_hold_no_read_up(monkeypatch):
+    site, nodes = sharing_one_file(monkeypatch, share=2)
+    stores = site.engine.scheduler.buffer.stores
+    while site.catalog.campaigns[0].unfinished:
+        site.wait(20)
+        for store, node in zip(stores, nodes, strict=True):
+            assert store.used_bytes + FILE_BYTES * len(node.held) <= store.room_bytes
+    plain = Site(tidy(200), shares=[2] * 4)
+    plain.submit("reco", [[0, file] for file in range(1, 200)])
+    plain.finish()
+    assert site.now <= 1.02 * plain.now
+
+
+@pytest.mark.parametrize("why", ["cancel", "drain"])
+def test_a_mirror_that_is_of_no_use_goes(monkeypatch, why):
+    site, nodes = sharing_one_file(monkeypatch)
+    node = with_mirrors(nodes)[0]
+    if why == "cancel":
+        site.tell("reco", "cancel")
+    else:
+        site.command(ChangeNode(node=node.name, verb="drain"))
+    site.wait(2)
+    assert node not in with_mirrors(nodes)
+
+
+def test_a_files_first_attempts_name_its_mirrors():
+    site, named = Site(tidy(200), shares=[100] * 4, pools={"grid": (9, 1)}), []
+    for node in site.nodes.storage.values():
+        Mirroring(node)
+    site.started = lambda run: named.append(run.attempt.inputs[1].mirrors)
+    site.submit("reco", [[file, 199] for file in range(199)])
+    site.until(lambda: named)
+    assert all(len(dict(mirrors)) == 2 for mirrors in named)
+
+
+def test_a_hot_file_that_a_worker_cannot_get_is_mirrored_for_it_and_not_moved(monkeypatch):
+    site, nodes = sharing_one_file(monkeypatch)
+    site.tell("reco", "pause")
+    of, original = site.engine.scheduler, site.engine.scheduler.buffer.by_file[0]
+    slow = frozenset(node.name for node in (*with_mirrors(nodes), holder(site, 0)))
+    of.mover.bring_within_reach([0], SimpleNamespace(complaints=slow))
+    site.wait(5)
+    assert len(with_mirrors(nodes)) == 3 and of.buffer.by_file[0].id == original.id
