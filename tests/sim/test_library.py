@@ -7,8 +7,11 @@ import numpy as np
 import polars as pl
 import pytest
 
+from carousel.config import LibraryConfig
 from carousel.core.scheduler import Scheduler
+from carousel.protocol.travel import visit_s
 from carousel.sim import scenario, world
+from carousel.tape.machine import timing_of
 from tests.support.clusters import Shell
 from tests.support.workloads import workload
 
@@ -47,3 +50,18 @@ def test_plan_and_the_simulator_agree_that_sparse_reads_of_serpentine_tape_are_s
     assert planned_s / linear_s == pytest.approx(1.75, rel=0.15)  # by position it would be 3
     assert shell.json(*plan, "--drive", "LTO-7")["finish_s"] == pytest.approx(played_s, rel=0.1)
     assert "multiple of 4" in shell(*plan, "--serpentine", 7, "6TB", status=2)
+
+
+def test_a_sparse_sweep_of_tasks_with_two_inputs_is_reordered_too(tmp_path, monkeypatch):
+    monkeypatch.setenv("CAROUSEL_STEERING", "1")
+    folder = workload(tmp_path, "sparse", cap_tb=400, files=8_800, cartridges=4)
+    files = pl.read_parquet(folder / "inventory.parquet")
+    picked = files.filter(np.random.default_rng(1).random(len(files)) < 0.1)
+    inputs = [name for file in picked["file"] for name in (file, files["file"][0])]
+    tasks = pl.DataFrame({"task": np.arange(len(inputs)) // 2, "file": inputs, "seconds": 60.0})
+    for name in ("pick", "check", "skim"):
+        tasks.write_parquet(folder / f"{name}.parquet")
+    keys = {"wraps": 112, "cartridge_bytes": 6_700 * 10**9}
+    timing, visits = timing_of(LibraryConfig(**keys)), picked.sort("position").group_by("cartridge")
+    by_position_s = sum(visit_s(timing, its["position"], its["size"]) for _, its in visits)
+    assert simulated_s(folder, drives=1, **keys) < 0.7 * by_position_s

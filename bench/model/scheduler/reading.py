@@ -41,8 +41,6 @@ class Reading(State):
 
     def lay_path(self, turn: Turn, head: int) -> None:
         """Orders all files that the sweep wants, or if some are linked, the next few."""
-        if turn.wraps and turn.cartridge not in self.rank:
-            turn.cursor, turn.wraps = 0, False
         shelf = self.shelf[turn.cartridge]
         callers = (c for c in self.callers[turn.cartridge] if c in self.linked)
         if any(self.carries(turn, c) for c in callers):

@@ -24,6 +24,7 @@ HOLD = 16  # a mount is worth this many times its part of the drives' time, in t
 MAX_CARRIED = 64  # campaigns whose tasks one sweep opens
 MAX_EARLY = 2**12  # files that one mount books in passing
 LOOKED_UP = 16, 512  # files whose readers a sweep looks up at a time: at first, and at most
+WINDOW = 64  # files that a sweep of linked tasks books ahead on serpentine tape, to order them
 PASSABLE = Cause.SHARER, Cause.LIBRARY  # a sweep leaves such a task out, and goes on
 
 
@@ -49,6 +50,7 @@ class Turn:
     cursor: int = 0
     looked_up: int = 0
     news: int = -1  # the cartridge's, when the rows were made
+    window: deque[int] | None = None  # the sweep's next debts, if it opens ahead of its reading
     debts: deque[int] = field(default_factory=deque)  # the owner's, in the order to read them
 
 
@@ -80,7 +82,7 @@ class Reading:
         """Return a hub, or the sweep's next file, or else the owner's next debt."""
         if (hubs := self._books.hubs.get(turn.cartridge)) and (hubs := hubs - turn.skipped):
             return self.in_order(np.array(sorted(hubs)), turn.cartridge, head).item(0)
-        if turn.is_sweep and (file := self._sweep(turn)) is not None:
+        if turn.is_sweep and (file := self._swept(turn, head)) is not None:
             return file
         owed = turn.owner.owed.get(turn.cartridge, {})
         while turn.debts and (turn.debts[0] not in owed or turn.debts[0] in turn.skipped):
@@ -91,8 +93,27 @@ class Reading:
             return turn.debts[0]
         if turn.wraps and not turn.blocked and self.may_sweep(turn.owner):
             turn.start, turn.wraps, turn.rows = 0, False, None
-            return self._sweep(turn)
+            return self._swept(turn, head)
         return None
+
+    def _swept(self, turn: Turn, head: int) -> int | None:
+        """Return the sweep's next file. Linked tasks are opened by position even on serpentine
+        tape, or their other inputs would fall behind the head. So only a window is reordered.
+        """
+        debts = self._books.debts[turn.cartridge]
+        while turn.window:
+            if turn.window[0] in debts and turn.window[0] not in turn.skipped:
+                return turn.window[0]
+            turn.window.popleft()
+        file, files = self._sweep(turn), dict[int, None]()
+        if file is None or turn.window is None:
+            return file
+        room_bytes = self._scale.cap_bytes / self._scale.drives
+        while file is not None and file not in files:
+            files[file], room_bytes = None, room_bytes - self._files.size.item(file)
+            file = self._sweep(turn) if len(files) < WINDOW and room_bytes > 0 else None
+        turn.window += self.in_order(np.array(list(files)), turn.cartridge, head).tolist()
+        return turn.window[0]
 
     def in_order(self, files: Ints, cartridge: int, head: int) -> Ints:
         if len(files) < 2:
@@ -123,7 +144,9 @@ class Reading:
         rows = np.flatnonzero(positions >= turn.start)
         rows = rows[np.lexsort((files[rows], positions[rows]))]
         timing = self._media.libraries.of(cartridge).timing
-        if timing and timing.serpentine and not any(it and it.linked for it in turn.campaigns):
+        if timing and timing.serpentine and any(it and it.linked for it in turn.campaigns):
+            turn.window = turn.window or deque()
+        elif timing and timing.serpentine:
             firsts = np.flatnonzero(np.diff(files[rows], prepend=-1))
             its = rows[firsts]
             turns = np.argsort(read_order(timing, positions[its], self._files.size[files[its]]))
