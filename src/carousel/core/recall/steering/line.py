@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from carousel.core.plan.demand import Ints, run_starts, sorting_order
+from carousel.core.plan.demand import Ints, middles, run_starts, sorting_order
 from carousel.core.plan.joins import Joins
 from carousel.core.plan.layout import Layout
 from carousel.core.plan.proof import Proof
@@ -29,12 +29,7 @@ def draw(plan: Proof) -> Line:
     """Make the line of a plan. This is slow and pure."""
     if not plan.has_joins:
         return Line()
-    joins, cartridges = Joins(plan.demand), plan.demand.cartridges
-    layout = Layout(
-        joins.counts, joins.inputs, joins.size, joins.cartridge, joins.on_disk, cartridges
-    )
-    led = np.flatnonzero(np.bincount(joins.cartridge[joins.inputs[layout.leads]]))
-    rank = {it: n for n, it in enumerate(led[np.argsort(layout.rank[led])].tolist())}
+    rank = _rank(plan)
     if not (fallback := plan.fallback):
         return Line(rank=rank)
     turns = sorting_order(fallback.campaign).astype(np.int32)
@@ -46,6 +41,40 @@ def draw(plan: Proof) -> Line:
         left = np.flatnonzero(is_left).astype(np.int32)
         orders[want.campaign] = np.r_[tasks, left], np.r_[its, left * 0 + len(turns)]
     return Line(fallback.need_bytes - fallback.promised_bytes, orders, rank)
+
+
+def _rank(plan: Proof) -> dict[int, int]:
+    """Order the cartridges by their ties, as the inventory goes, or as the line goes: whichever
+    keeps the least on disk.
+    """
+    joins, count = Joins(plan.demand), plan.demand.cartridges
+    usual_bytes = float(plan.demand.size.sum()) / count
+    layout = Layout(
+        joins.counts, joins.inputs, joins.size, joins.cartridge, joins.on_disk, count, usual_bytes
+    )
+    leads = joins.inputs[layout.leads]
+    on = joins.cartridge[leads]
+    led, keys = np.flatnonzero(np.bincount(on)), [layout.rank, middles(on, leads, count)]
+    if plan.fallback:
+        keys.append(middles(on, plan.fallback.turn[joins.task[layout.leads]], count))
+    is_near = np.bincount(joins.task[layout.leads], minlength=len(joins.counts)) > 0
+
+    def held_bytes(order: Ints) -> float:
+        """Return the sum, over the cartridges, of what stays on disk past each."""
+        rank = np.zeros(count, np.int32)
+        rank[order] = np.arange(len(order))
+        turn = rank[layout.home]
+        first = joins.earliest(np.where(is_near, turn, len(order)))
+        last = joins.latest(np.where(is_near, turn, 0))
+        first[leads], last[leads] = (
+            np.minimum(first[leads], rank[on]),
+            np.maximum(last[leads], rank[on]),
+        )
+        first[joins.on_disk] = 0
+        return float(joins.size @ np.maximum(last - first, 0).astype(np.float64))
+
+    best = min((led[np.argsort(key[led], kind="stable")] for key in keys), key=held_bytes)
+    return {cartridge: number for number, cartridge in enumerate(best.tolist())}
 
 
 def first_of(need: Need) -> tuple[float, int] | None:
