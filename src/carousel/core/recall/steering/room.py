@@ -22,6 +22,7 @@ REQUEST = 1 / 3  # of the cap: a campaign with less input is a request; with twi
 BACKLOG = 1 / 3  # of the working room: what one account may have waiting for slots
 START = 1 / 2  # of that, before the account has committed anything
 STALLED = 1 / 4  # of that, for which a stalled campaign's own tasks are opened
+PREFETCH = 1 / 2  # of the cap: how far stalled campaigns may fill it, if each is then read whole
 GREED = 16  # times the free room: the most that a production may have open
 CAUTION = 4  # bytes to commit, for each in the others' stuck backlogs, to earn the free room once
 KEEP, SLOWER = 3 / 16, 4  # of the cap: kept from productions whose tasks run so many times longer
@@ -74,6 +75,7 @@ class Room:
         self._starved: tuple[Need, int, float] | None = None  # who, for what room, and when
         self._head: tuple[Need, int] | None = None
         self._surveyed_at = -math.inf
+        self._is_idle = False  # every campaign that has files to read is stalled
 
     # How things stand.
 
@@ -91,6 +93,7 @@ class Room:
         if now < self._surveyed_at + crowd * self._context.durations.crowd_look_s:
             return
         self._surveyed_at, needs = now, books.needs
+        self._is_idle = all(it.queue.stalled for it in needs.values() if it.stops)
         seen = self.busy | dict.fromkeys(needs[it] for it in running if it in needs)
         for need in seen:
             need.account.backlog_bytes = 0
@@ -176,7 +179,7 @@ class Room:
         if guard and need.linked and self.line.width_bytes < NARROW * self._scale.cap_bytes:
             free_bytes = min(free_bytes, guard.headroom_bytes(free_bytes / 2))
         room = free_bytes if need.is_request else self._window_left(need, free_bytes)
-        if need.account.backlog_bytes:
+        if need.account.backlog_bytes and not self._may_prefetch(need):
             limit = self._backlog_limit(need) * (STALLED if need.queue.stalled else 1)
             room = min(room, limit - need.account.backlog_bytes)
         return max(room, 0)
@@ -201,9 +204,15 @@ class Room:
 
     def is_backed_up(self, need: Need, part: float) -> bool:
         backlog_bytes = need.account.backlog_bytes
-        return backlog_bytes > 0 and (
-            backlog_bytes > part * self._backlog_limit(need) or need.queue.listed > MAX_READY
-        )
+        if not backlog_bytes or self._may_prefetch(need):
+            return False
+        return backlog_bytes > part * self._backlog_limit(need) or need.queue.listed > MAX_READY
+
+    def _may_prefetch(self, need: Need) -> bool:
+        """Return whether tape has no other use, and all that the campaign lacks has ample room."""
+        if not (self._is_idle and need.stops):
+            return False
+        return self.free_bytes - need.unread_bytes >= (1 - PREFETCH) * self._scale.cap_bytes
 
     def is_full(self, need: Need, part: float) -> bool:
         if not (need.is_request or need.backlog_bytes or need.has_opened):
