@@ -246,7 +246,7 @@ class Drives:
     def _fill(self, mount: Mount, turn: Turn, reads: list[Read]) -> bool:
         """Add the turn's next reads. Return whether it has no more, for now."""
         visit, orders, books, owner = mount.visit, self._orders, self._books, turn.owner
-        orders.size_up(visit, short=self._room.has_requests())
+        orders.size_up(visit, owner, short=self._room.has_requests())
         self._reading.begin_tranche(turn)
         failed, put_off = self._media.put_off(turn.cartridge)
         while not orders.has_enough(visit):
@@ -272,7 +272,8 @@ class Drives:
 
     def _buffer_is_full(self, file: int) -> bool:
         guard = self._guarded.guard
-        return not guard or guard.grant(file, self._files.size.item(file))
+        is_granted = not guard or guard.grant(file, self._files.size.item(file))
+        return is_granted and file != self._orders.gapless
 
     def _timing(self, mount: Mount) -> Timing:
         return mount.visit.library.timing or self._scale.timing

@@ -26,13 +26,16 @@ class Stops:
         self, files: Ints, tasks: Ints | None, is_open: Flags, size: Ints, places: Places
     ) -> None:
         """Without `tasks`, file `n` is that of task `n`. `is_open` is by task."""
-        self._files, self._tasks = files, tasks
+        self._files, self._tasks, self.largest_bytes = files, tasks, 0
         parts = [np.zeros((3, 0), np.int64)]
         for first in range(0, len(files), PART_ROWS):
             rows = slice(first, first + PART_ROWS)
             on = places(files[rows])
             sizes = (size[files[rows]] + 1) * is_open[rows if tasks is None else tasks[rows]]
-            starts = run_starts(on)
+            starts, self.largest_bytes = (
+                run_starts(on),
+                max(self.largest_bytes, int(sizes.max()) - 1),
+            )
             parts.append(np.array([on[starts], starts + first, np.add.reduceat(sizes, starts)]))
         on, starts, sizes = np.concatenate(parts, axis=1)
         order = sorting_order(on)
@@ -58,6 +61,7 @@ class Stops:
 @dataclass(frozen=True, slots=True)
 class Index:
     count: int  # of tasks
+    largest_bytes: int  # of a task's inputs
     leads: Stops
     minors: Stops | None = None  # the inputs on the cartridges where their tasks have no lead
     home: Ints | None = None  # by task: the cartridge of its first lead
@@ -75,11 +79,13 @@ def make_index(
 ) -> Index:
     """A cartridge holds `usual_bytes` on average."""
     if tasks.single:
-        return Index(tasks.count, Stops(tasks.inputs, None, is_open, size, places))
+        stops = Stops(tasks.inputs, None, is_open, size, places)
+        return Index(tasks.count, stops.largest_bytes, stops)
+    largest_bytes = int(np.add.reduceat(size[tasks.inputs], tasks.offsets[:-1]).max())
     counts, inputs = np.diff(tasks.offsets), tasks.inputs
     task, on = repeated(np.arange(tasks.count, dtype=np.int32), counts), places(inputs)
     if tasks.count <= FEW_TASKS:
-        return Index(tasks.count, Stops(inputs, task, is_open, size, places))
+        return Index(tasks.count, largest_bytes, Stops(inputs, task, is_open, size, places))
     (numbers, files), (cartridge, cartridges) = dense_ids(inputs), dense_ids(on)
     of_file = np.empty(len(files), np.int32)
     of_file[numbers] = cartridge
@@ -92,6 +98,7 @@ def make_index(
     minor = ~np.isin(visit, visit[layout.leads])
     return Index(
         tasks.count,
+        largest_bytes,
         Stops(lead_files, lead_tasks, is_open, size, places),
         Stops(inputs[minor], task[minor], is_open, size, places),
         home,

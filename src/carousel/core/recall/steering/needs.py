@@ -110,6 +110,7 @@ class Need:
     routes: dict[Library, deque[int]] = field(default_factory=dict)  # those, in order
     owed: dict[int, dict[int, float]] = field(default_factory=dict)  # cartridge: debt: its gain
     refusal: Refusal | None = None  # the last, until something is ordered for it
+    stops_passed: int = 0  # in a row, for a sharer that was in the way
     # If it is linked.
     linked: bool = False
     marks: NDArray[np.uint8] = field(default_factory=lambda: np.zeros(0, np.uint8))

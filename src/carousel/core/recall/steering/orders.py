@@ -13,6 +13,7 @@ from carousel.core.recall.orders import (
     short_order_bytes,
 )
 from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.needs import Need
 from carousel.core.recall.steering.scale import Scale
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
 from carousel.core.tasks.queues import TaskQueues
@@ -39,10 +40,11 @@ class Orders:
     def begin_step(self) -> None:
         self.allowance = MAX_READS_ORDERED
 
-    def size_up(self, visit: Visit, *, short: bool) -> None:
+    def size_up(self, visit: Visit, need: Need, *, short: bool) -> None:
         """Set how much the visit keeps on order. That is `short` if it may soon be taken back."""
         scale, timing = self._scale, visit.library.timing or self._scale.timing
-        room_bytes = max(scale.cap_bytes, 2 * self._books.free_bytes)
+        keeps_up = need.counted_bytes and not need.backlog_bytes
+        room_bytes = max(scale.cap_bytes, 2 * self._books.free_bytes * bool(keeps_up))
         self._start_bytes = START_FRACTION * room_bytes / scale.drives
         least_bytes = max(short_order_bytes(timing), mount_rule.least_order_bytes(timing))
         self._ahead_bytes = least_bytes = min(least_bytes, self._start_bytes)

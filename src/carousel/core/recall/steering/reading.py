@@ -42,7 +42,7 @@ class Turn:
     blocked: bool = False  # it has stopped for lack of room
     is_through: bool = False  # the sweep has reached the cartridge's end
     carries: dict[Need, bool] = field(default_factory=dict)  # whose tasks it opens
-    welcome: Welcome = field(default_factory=dict)
+    welcome: Welcome = field(default_factory=Welcome)
     skipped: set[int] = field(default_factory=set)  # debts that it may not order
     # The sweep's files from `start` on. The row of a debt has no campaign.
     rows: tuple[Ints, Ints, Ints, Ints] | None = None  # positions, files, campaigns and tasks
@@ -62,9 +62,9 @@ class Reading:
         rules: tuple[Books, Room, Turns],
         scale: Scale,
     ) -> None:
-        self._files, self._scale = context.catalog.files, scale
+        self._context, self._files, self._scale = context, context.catalog.files, scale
         (self._buffer, self._media), (self._books, self._room, self._turns) = parts, rules
-        self._frontier = 0.0  # the mean rank of the last few sweeps
+        self._queue: tuple[object, dict[int, int]] = None, {}  # see `_places`
 
     def free_for(self, need: Need) -> float:
         """Return the room for the campaign's sweeps, which open its riders' tasks too."""
@@ -229,9 +229,8 @@ class Reading:
         owner, scale, rank = turn.owner, self._scale, self._room.line.rank
         if self._turns.is_quick(owner) or not rank:
             return
-        if turn.is_sweep and turn.cartridge in rank:
-            self._frontier += (rank[turn.cartridge] - self._frontier) / 4
         gaps: dict[int, float] = {}
+        places = self._places()
         for need in self._room.productions:
             index = need.index
             if index and index.minors and index.home is not None and self.carries(turn, need):
@@ -239,7 +238,7 @@ class Reading:
                 wanted = (need.marks[tasks] == WAITING) & ~self._buffer.counted[files]
                 pairs = distinct(files[wanted].astype(np.int64) << 32 | index.home[tasks[wanted]])
                 for pair in pairs[: 4 * MAX_EARLY].tolist():
-                    gap = abs(rank.get(pair & 0xFFFFFFFF, 0) - self._frontier)
+                    gap = places.get(pair & 0xFFFFFFFF, 0)
                     gaps[pair >> 32] = min(gap, gaps.get(pair >> 32, gap))
         price = HOLD * scale.cap_bytes * scale.toll_s / scale.drives
         mean_bytes = self._files.total_bytes / len(self._files.cartridge_names)
@@ -249,6 +248,13 @@ class Reading:
             if price < 0:
                 return
             self._room.pin(file, owner, 0)
+
+    def _places(self) -> dict[int, int]:
+        """Return the place in the line's order of each cartridge that is still to be swept."""
+        rank, callers = self._room.line.rank, self._books.callers
+        if (key := (id(rank), self._context.now // self._scale.tick_s)) != self._queue[0]:
+            self._queue = key, {it: n for n, it in enumerate(it for it in rank if callers.get(it))}
+        return self._queue[1]
 
     def look_ahead(self, need: Need, cartridge: int) -> None:
         """Book the long minor inputs that the tasks on a cartridge further on will need."""

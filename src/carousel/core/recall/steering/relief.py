@@ -41,7 +41,7 @@ class Relief:
                 tries -= 1
                 for need, task in self._tasks_around(file):
                     waits = need.mark_at[task] == WAITING
-                    if waits and self._room.try_open(need, task, need, {}, frees=True):
+                    if waits and self._room.try_open(need, task, need, Welcome(), frees=True):
                         break
 
     def _readers(self, file: int) -> int:

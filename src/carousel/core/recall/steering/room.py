@@ -23,6 +23,7 @@ BACKLOG = 1 / 3  # of the working room: what one account may have waiting for sl
 START = 1 / 2  # of that, before the account has committed anything
 STALLED = 1 / 4  # of that, for which a stalled campaign's own tasks are opened
 PREFETCH = 1 / 2  # of the cap: how far stalled campaigns may fill it, if each is then read whole
+FIRST_GREED = 9  # as the next, until it has committed anything
 GREED = 16  # times the free room: the most that a production may have open
 CAUTION = 4  # bytes to commit, for each in the others' stuck backlogs, to earn the free room once
 KEEP, SLOWER = 3 / 16, 4  # of the cap: kept from productions whose tasks run so many times longer
@@ -41,11 +42,20 @@ TOP = 0.98  # and a request of a higher priority
 PINNED = 1 / 2  # of the cap: how far all but the last may take the pins,
 PINNED_ROOMY, ROOMY = 2 / 3, 1 / 5  # and how far while so much of the cap is free
 LEAST_SHARE, EXCESS = 1 / 16, 4  # what a party's requests hold beyond its share counts this often
+# Of the cap: how far a campaign with nothing else to read may take pins and backlogs for another...
+SPILL_HELD = 7 / 8  # that runs, and has held tasks,
+SPILL, SPILL_BUSY = 2 / 3, 1 / 2  # or that does not run; on a site with requests or linked tasks
+HELD = 1 / 3  # of the room that the others leave: the inputs of a campaign's held tasks
+RESERVES = 1 / 2  # of the cap: the most that is kept for the next tasks of healthy productions
 FEW_READERS = 16  # of a pin, whose other inputs are looked at
 SAMPLED_TASKS, DRIFT = 512, 1 / 16  # a sample stands until so much of the unread bytes has gone
 MAX_FOLLOWED = 256  # tasks that are opened at a time in the line's order
 
-Welcome = dict[Need, bool]  # whose backlogs a visit may add to
+
+class Welcome(dict[Need, bool]):
+    """Whose backlogs a visit may add to."""
+
+    spills = False  # its campaign has nothing else to read, and goes on for those that are sick
 
 
 class Room:
@@ -74,6 +84,8 @@ class Room:
         self._stuck_bytes = 0.0  # the productions' backlogs, less what their running tasks hold
         self._starved: tuple[Need, int, float] | None = None  # who, for what room, and when
         self._head: tuple[Need, int] | None = None
+        self._reserves: dict[Need, float] = {}
+        self._reserved_bytes = self._working_bytes = 0.0
         self._surveyed_at = -math.inf
         self._is_idle = False  # every campaign that has files to read is stalled
 
@@ -99,7 +111,25 @@ class Room:
             need.account.backlog_bytes = 0
         self.busy = {need: None for need in seen if need.is_live and self._weigh(need)}
         self.backlog_bytes = sum([need.backlog_bytes for need in self.busy])
+        self._working_bytes = sum([it.working_bytes for it in self.busy if not it.queue.stalled])
         books.unready_bytes = sum([need.unready_bytes for need in self.busy])
+        self._reserves = {need: its for need in self.productions if (its := self._reserve(need))}
+        self._reserved_bytes = sum(self._reserves.values())
+
+    def _reserve(self, need: Need) -> float:
+        """Return the room that is kept for a healthy production's largest task."""
+        if not (need.index and need.stops) or need.queue.stalled:
+            return 0
+        if need.refusal and need.refusal.cause in (Cause.SHARER, Cause.LIBRARY):
+            return 0
+        task_bytes = need.index.largest_bytes
+        held_bytes = need.opened_bytes - need.queue.held_bytes
+        fits = task_bytes <= self.free_bytes + self._books.unready_bytes + self._working_bytes
+        return max(task_bytes - held_bytes, 0) * fits
+
+    def _kept_from(self, need: Need) -> float:
+        kept_bytes = self._reserved_bytes - self._reserves.get(need, 0)
+        return min(kept_bytes, RESERVES * self._scale.cap_bytes)
 
     def _weigh(self, need: Need) -> bool:
         queue, task_bytes = need.queue, need.queue.task_bytes
@@ -115,7 +145,7 @@ class Room:
             need.unready_bytes = need.ordered_bytes
         if need.is_request:
             need.account = self.account_of(need)
-        need.account.backlog_bytes += need.backlog_bytes
+        need.account.backlog_bytes += need.backlog_bytes - queue.held_bytes * (not need.is_request)
         self.credit(need)
         return need.opened_bytes > 0 or bool(need.owed)
 
@@ -175,14 +205,25 @@ class Room:
 
     def room_for(self, need: Need) -> float:
         """Return the bytes that the campaign could still book."""
-        free_bytes, guard = self.free_bytes, self._guarded.guard
+        room = self._space_for(need)
+        if (backlog_bytes := self._waiting_bytes(need)) and not self._may_prefetch(need):
+            limit = self._backlog_limit(need) * (STALLED if need.queue.stalled else 1)
+            room = min(room, limit - backlog_bytes)
+        return 0 if self._holds_too_much(need) else max(room, 0)
+
+    def _space_for(self, need: Need) -> float:
+        free_bytes, guard = self.free_bytes - self._kept_from(need), self._guarded.guard
         if guard and need.linked and self.line.width_bytes < NARROW * self._scale.cap_bytes:
             free_bytes = min(free_bytes, guard.headroom_bytes(free_bytes / 2))
-        room = free_bytes if need.is_request else self._window_left(need, free_bytes)
-        if need.account.backlog_bytes and not self._may_prefetch(need):
-            limit = self._backlog_limit(need) * (STALLED if need.queue.stalled else 1)
-            room = min(room, limit - need.account.backlog_bytes)
-        return max(room, 0)
+        return free_bytes if need.is_request else self._window_left(need, free_bytes)
+
+    def _waiting_bytes(self, need: Need) -> float:
+        """Return the account's backlog. What is on its way to a stalled campaign will add to it."""
+        return need.account.backlog_bytes + need.unready_bytes * need.queue.stalled
+
+    def _holds_too_much(self, need: Need) -> bool:
+        held_bytes = need.queue.held_bytes
+        return held_bytes > 0 and held_bytes > HELD * (self.usable_bytes() + need.backlog_bytes)
 
     def _window_left(self, need: Need, free: float) -> float:
         opened, cap, quickest = need.opened_bytes, self._scale.cap_bytes, self._quickest
@@ -190,7 +231,7 @@ class Room:
             free -= max(0, KEEP * cap - quickest.opened_bytes - quickest.pinned_bytes)
         stuck = max(0, self._stuck_bytes - need.stuck_bytes)
         earned = min((max(free, 0) / 2 + need.counted_bytes) / (CAUTION * stuck + 1), GREED)
-        times = min(GREED, max(earned, earned**3))
+        times = min(GREED, FIRST_GREED + GREED * need.counted_bytes / cap, max(earned, earned**3))
         left = (times * free - opened) / (1 + times)
         if not self.has_requests():
             return left
@@ -203,8 +244,9 @@ class Room:
         return BACKLOG * earned * max(room, 0)
 
     def is_backed_up(self, need: Need, part: float) -> bool:
-        backlog_bytes = need.account.backlog_bytes
-        if not backlog_bytes or self._may_prefetch(need):
+        if self._holds_too_much(need):
+            return True
+        if not (backlog_bytes := need.account.backlog_bytes) or self._may_prefetch(need):
             return False
         return backlog_bytes > part * self._backlog_limit(need) or need.queue.listed > MAX_READY
 
@@ -215,8 +257,8 @@ class Room:
         return self.free_bytes - need.unread_bytes >= (1 - PREFETCH) * self._scale.cap_bytes
 
     def is_full(self, need: Need, part: float) -> bool:
-        if not (need.is_request or need.backlog_bytes or need.has_opened):
-            return False
+        if not (need.backlog_bytes or need.has_opened):
+            return need.is_request and self.is_backed_up(need, part)
         return not self.room_for(need) or self.is_backed_up(need, part)
 
     def is_clogged(self, need: Need) -> bool:
@@ -276,8 +318,18 @@ class Room:
         is_welcome = welcome.get(other, True) and not self.is_backed_up(other, part)
         if other is need or (not is_welcome and self.fits(need, other)):
             return False
+        if not is_welcome and welcome.spills and self._may_spill(other):
+            return False
         welcome[other] = is_welcome
         return not is_welcome
+
+    def _may_spill(self, other: Need) -> bool:
+        queue, books = other.queue, self._books
+        if not (queue.standing or queue.resting):
+            return False
+        most = SPILL_BUSY if self.has_requests() or books.linked else SPILL
+        idle_bytes = books.pinned_bytes + self.backlog_bytes + other.unready_bytes
+        return idle_bytes < (most if queue.stalled else SPILL_HELD) * self._scale.cap_bytes
 
     def find_sharer(self, need: Need, new: list[int], welcome: Welcome) -> Need | None:
         """Return a backed-up campaign that reads one of the new files. For a production, also
@@ -361,8 +413,10 @@ class Room:
     def _lacks_room(self, need: Need, size_bytes: int) -> bool:
         """Room is kept for one campaign at a time that has nothing open."""
         free, starved = self.free_bytes, self._starved
-        if starved and starved[0] is not need and free < self.usable_bytes():
+        if starved and starved[0] is not need and self._working_bytes + self._books.unready_bytes:
             free -= starved[1]
+        if need.has_opened:  # its first task may take what is kept for others
+            free = min(free, self._space_for(need))
         if size_bytes <= max(free, 0) and not self.is_full(need, 1):
             return False
         its_turn = not starved or starved[0] is need
@@ -421,7 +475,7 @@ class Room:
         """Open tasks in the line's order. Those that a backed-up sharer holds up are passed by."""
         need, welcome, cap = refusal.whose, Welcome(), self._scale.cap_bytes
         if need.order and need.order.passed > need.order.at and (first := first_of(need)):
-            found = self.refusal(need, first[1], {})
+            found = self.refusal(need, first[1], Welcome())
             if not found or not self._is_held_up(need, found):
                 need.order.passed = 0
         for _ in range(MAX_FOLLOWED):

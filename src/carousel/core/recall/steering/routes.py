@@ -88,7 +88,7 @@ class Routes:
                 at += 1
             elif not (stop := self._books.waiting_at(need, cartridge := route[at])):
                 del route[at]
-            elif isinstance(found := self.begin(need, cartridge, stop), Turn):
+            elif isinstance(found := self._begin_or_spill(need, cartridge, stop, tries), Turn):
                 self._reading.look_ahead(need, route[min(at + self._scale.drives, len(route) - 1)])
                 return found
             elif found and found.cause not in PASSABLE:
@@ -100,9 +100,25 @@ class Routes:
                     route.append(cartridge)
         return found
 
-    def begin(self, need: Need, cartridge: int, stop: tuple[Ints, Ints]) -> Turn | Refusal | None:
+    def _begin_or_spill(
+        self, need: Need, cartridge: int, stop: tuple[Ints, Ints], tries: int
+    ) -> Turn | Refusal | None:
+        """A production that has found a sharer in the way of stop after stop goes on further."""
+        found = self.begin(need, cartridge, stop)
+        if not (isinstance(found, Refusal) and found.cause is Cause.SHARER):
+            need.stops_passed *= not isinstance(found, Turn)
+            return found
+        need.stops_passed += 1
+        if tries <= TRIES // 2 and need.stops_passed >= min(len(need.stops), TRIES**2):
+            return self.begin(need, cartridge, stop, spills=True)
+        return found
+
+    def begin(
+        self, need: Need, cartridge: int, stop: tuple[Ints, Ints], *, spills: bool = False
+    ) -> Turn | Refusal | None:
         """Open a task at a stop, for a sweep. A quick campaign's short stop is opened whole."""
         turn, found, (files, tasks) = Turn(cartridge, need, is_sweep=True), None, stop
+        turn.welcome.spills = spills
         if self._turns.is_quick(need) and self._is_short(files):
             turn.is_sweep = False
             self._books.look_up(distinct(files).tolist())

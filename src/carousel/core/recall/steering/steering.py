@@ -26,7 +26,7 @@ from carousel.core.recall.steering.needs import OPEN, WAITING, Need
 from carousel.core.recall.steering.orders import Orders
 from carousel.core.recall.steering.reading import Reading
 from carousel.core.recall.steering.relief import Relief
-from carousel.core.recall.steering.room import Room
+from carousel.core.recall.steering.room import STALLED, Room, Welcome
 from carousel.core.recall.steering.roster import Roster
 from carousel.core.recall.steering.routes import Routes
 from carousel.core.recall.steering.scale import Scale
@@ -379,7 +379,7 @@ class Steering(Guarded):
             order = np.argsort(-read / whole)[:MAX_RESUMED]
             for task in begun[order[4 * read[order] >= whole[order]]].tolist():
                 if need.mark_at[task] == WAITING:
-                    self.room.try_open(need, task, need, {}, frees=True)
+                    self.room.try_open(need, task, need, Welcome(), frees=True)
 
     def _tick(self) -> None:
         room, scale = self.room, self.scale
@@ -396,10 +396,23 @@ class Steering(Guarded):
         asked_s = self._shares.need_s() - sum([need.need_s for need in room.productions])
         self.turns.unread_bytes = unread_bytes + asked_s * scale.bytes_per_s * scale.drives / 2
         room.tick()
+        self._drop_stalled_debts()
         self._relief.tick()
         self.share_slots()
         if not self.books.unready_bytes and (head := room.head()):
-            room.try_open(*head, head[0], {})
+            room.try_open(*head, head[0], Welcome())
+
+    def _drop_stalled_debts(self) -> None:
+        """What only a stalled campaign waits for would stand idle once it was read."""
+        books = self.books
+        for need in [need for need in self.room.busy if need.owed and need.queue.stalled]:
+            if not need.queue.failing and self.room.is_backed_up(need, STALLED):
+                debts = (it for files in need.owed.values() for it in files)
+                books.unsure += books.drop_debts(filter(self._is_for_the_stalled, debts))
+        self._recount()
+
+    def _is_for_the_stalled(self, file: int) -> bool:
+        return all(need.queue.stalled for need in self.books.claimants(file).owners)
 
     def _weigh_steps(self) -> None:
         """A step's task may have its files, and wait for its parent's task."""
@@ -456,7 +469,13 @@ class Steering(Guarded):
         for need, task in self._sure_tasks():
             inputs = need.queue.campaign.inputs(task)
             fits = sum(map(self._files.size.item, books.unbooked(inputs))) <= self.room.free_bytes
-            if need.mark_at[task] == WAITING and fits and self.room.may_force(inputs):
+            is_barred = self.room.find_sharer(need, books.unbooked(inputs), Welcome())
+            if (
+                need.mark_at[task] == WAITING
+                and fits
+                and not is_barred
+                and self.room.may_force(inputs)
+            ):
                 self.room.open(need, task, need, as_guest=False)
                 self._context.wake(now)
                 return
