@@ -246,7 +246,9 @@ class Drives:
     def _fill(self, mount: Mount, turn: Turn, reads: list[Read]) -> bool:
         """Add the turn's next reads. Return whether it has no more, for now."""
         visit, orders, books, owner = mount.visit, self._orders, self._books, turn.owner
-        orders.size_up(visit, owner, short=self._room.has_requests())
+        orders.size_up(
+            visit, owner, self._room.window_bytes(owner), short=self._room.has_requests()
+        )
         self._reading.begin_tranche(turn)
         failed, put_off = self._media.put_off(turn.cartridge)
         while not orders.has_enough(visit):

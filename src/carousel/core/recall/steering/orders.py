@@ -19,7 +19,7 @@ from carousel.core.recall.visits import FEW_READS, Visit, Visits
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import Read
 
-START_FRACTION = 1 / 4  # of the cap, or twice that of the free room: for all drives' least orders
+START_FRACTION = 1 / 4  # of a campaign's window, for its least orders; twice that of what is free
 
 
 class Orders:
@@ -40,16 +40,16 @@ class Orders:
     def begin_step(self) -> None:
         self.allowance = MAX_READS_ORDERED
 
-    def size_up(self, visit: Visit, need: Need, *, short: bool) -> None:
+    def size_up(self, visit: Visit, need: Need, window_bytes: float, *, short: bool) -> None:
         """Set how much the visit keeps on order. That is `short` if it may soon be taken back."""
         scale, timing = self._scale, visit.library.timing or self._scale.timing
         keeps_up = need.counted_bytes and not need.backlog_bytes
-        room_bytes = max(scale.cap_bytes, 2 * self._books.free_bytes * bool(keeps_up))
+        room_bytes = max(window_bytes, 2 * (window_bytes - need.opened_bytes) * bool(keeps_up))
         self._start_bytes = START_FRACTION * room_bytes / scale.drives
         least_bytes = max(short_order_bytes(timing), mount_rule.least_order_bytes(timing))
         self._ahead_bytes = least_bytes = min(least_bytes, self._start_bytes)
         if timing.mount_rule or (visit.mounted and not short):
-            ahead_bytes = AHEAD_FRACTION * self._books.free_bytes / scale.drives
+            ahead_bytes = AHEAD_FRACTION * min(self._books.free_bytes, window_bytes) / scale.drives
             self._ahead_bytes = max(ahead_bytes, least_bytes)
         visit.want_more(max(self._ahead_bytes * 2 / 3, mount_rule.least_order_bytes(timing)))
 

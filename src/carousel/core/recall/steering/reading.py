@@ -73,7 +73,8 @@ class Reading:
 
     def may_sweep(self, need: Need) -> bool:
         scale = self._scale
-        run_bytes = min(RUN * scale.toll_bytes, scale.cap_bytes / 4 / scale.drives)
+        window_bytes = min(scale.cap_bytes, 2 * self._room.window_bytes(need))
+        run_bytes = min(RUN * scale.toll_bytes, window_bytes / 4 / scale.drives)
         needs_run = need.backlog_bytes or (need.has_opened and not need.is_request)
         free_bytes = self.free_for(need) - (min(run_bytes, need.unread_bytes) if needs_run else 0)
         return not need.parked and free_bytes > 0 and not self._room.is_full(need, 1 / 2)

@@ -23,6 +23,7 @@ BACKLOG = 1 / 3  # of the working room: what one account may have waiting for sl
 START = 1 / 2  # of that, before the account has committed anything
 STALLED = 1 / 4  # of that, for which a stalled campaign's own tasks are opened
 PREFETCH = 1 / 2  # of the cap: how far stalled campaigns may fill it, if each is then read whole
+LEAST_GREED = 1 / 4  # as the next, beside stuck backlogs; less once those are two thirds of the cap
 FIRST_GREED = 9  # as the next, until it has committed anything
 GREED = 16  # times the free room: the most that a production may have open
 CAUTION = 4  # bytes to commit, for each in the others' stuck backlogs, to earn the free room once
@@ -211,6 +212,10 @@ class Room:
             room = min(room, limit - backlog_bytes)
         return 0 if self._holds_too_much(need) else max(room, 0)
 
+    def window_bytes(self, need: Need) -> float:
+        """Return what the campaign has open, and what more it could if it had no backlog."""
+        return need.opened_bytes + max(self._space_for(need), 0)
+
     def _space_for(self, need: Need) -> float:
         free_bytes, guard = self.free_bytes - self._kept_from(need), self._guarded.guard
         if guard and need.linked and self.line.width_bytes < NARROW * self._scale.cap_bytes:
@@ -232,6 +237,7 @@ class Room:
         stuck = max(0, self._stuck_bytes - need.stuck_bytes)
         earned = min((max(free, 0) / 2 + need.counted_bytes) / (CAUTION * stuck + 1), GREED)
         times = min(GREED, FIRST_GREED + GREED * need.counted_bytes / cap, max(earned, earned**3))
+        times = max(times, LEAST_GREED * min(1, 3 * (1 - stuck / cap)) ** 2)
         left = (times * free - opened) / (1 + times)
         if not self.has_requests():
             return left

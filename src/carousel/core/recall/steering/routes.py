@@ -208,7 +208,10 @@ class Routes:
         if not others:
             return None
         rival = turns.claimant(self._media.libraries.of(cartridge))
-        for need in sorted(others, key=lambda it: (it.party.standing, it.patience_s))[: 2 * TRIES]:
+        first = sorted(others, key=lambda it: (it.party.standing, it.patience_s))[: 2 * TRIES]
+        if sum(map(turns.is_quick, first)) > 1:  # all are served, so the nearest goes first
+            first.sort(key=lambda it: (it.party.standing, self._distance(it, cartridge, head)))
+        for need in first:
             is_owed, is_quick = cartridge in need.owed, turns.is_quick(need)
             yields = not stay or (rival and not is_owed and turns.goes_before(rival[0], need))
             if yields and (not is_quick or need.party.standing[0] is Standing.HEAVY):
@@ -223,6 +226,14 @@ class Routes:
             if is_owed:
                 return Turn(cartridge, need, is_sweep=False)
         return None
+
+    def _distance(self, need: Need, cartridge: int, head: int) -> tuple[bool, float]:
+        stop = self._turns.is_quick(need) and self._books.waiting_at(need, cartridge)
+        files = stop[0] if stop else np.fromiter(need.owed.get(cartridge, ()), np.int32)
+        if not (len(files) and self._turns.is_quick(need)):
+            return True, math.inf
+        position = int(self._media.positions(files, cartridge).min())
+        return position < head, position
 
     def _sweep_on(self, need: Need, cartridge: int, head: int, last: Turn | None) -> Turn | None:
         """Linked tasks are swept only where a sweep has begun. Others are swept from the head."""
