@@ -326,7 +326,7 @@ class Scheduler(Observed):
 
     def _order_reads(self) -> None:
         if self.steering:
-            self.steering.advance()
+            self.steering.advance(workers_known=not self.awaits_workers)
             return
         self.admission.catch_up()
         self.errands.go_first()

@@ -11,7 +11,7 @@ from carousel.core.recall.orders import Lack
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.entrance import PromisingEntrance
-from carousel.core.recall.steering.needs import Need
+from carousel.core.recall.steering.needs import Need, Party
 from carousel.core.recall.steering.room import STALLED
 from carousel.core.recall.steering.steering import Steering
 from carousel.core.tasks.attempts import TaskQueue
@@ -95,11 +95,15 @@ class SteeringHoldups(Holdups):
 
     def find(self) -> tuple[set[int], set[int]]:
         barring, cramped = set(self._replanner.keeping_out()), list[Need]()
+        laden = set[Party]()
         for need in islice(self._steering.turns.sleeping, MAX_WAITERS):
             if not (need.refusal and self._is_hungry(need)):
                 continue
             cause, other = need.refusal
-            if other is need:
+            if self._room.is_laden(need) and need.party not in laden:
+                laden.add(need.party)
+                barring.update(it.queue.id for it in self._room.standing_kin(need))
+            elif other is need:
                 cramped += [need] * (cause is not Cause.LIBRARY)
             elif other.is_live and (cause is Cause.SHARER or self.stands(other.queue)):
                 gains = gains_if_it_yields(self._catalog, need.queue.campaign, other.queue.campaign)

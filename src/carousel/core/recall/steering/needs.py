@@ -35,6 +35,7 @@ class Party:
     group: str
     share: float = 1
     campaigns: int = 0
+    idle_bytes: float = 0  # the backlogs of its requests that are stalled or held
     lent_bytes: int = 0  # booked for its requests, and still in the buffer
     drives: int = 0
     quick_drives: int = 0  # of those, the drives of its quick campaigns

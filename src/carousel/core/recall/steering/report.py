@@ -139,6 +139,9 @@ class SteeringReport:
             cause = Cause.SHARER if refusal.cause is Cause.ROOM else refusal.cause
             self._rank()  # while others free room, the files that the two share may come to fit
             return [Obstacle(cause, [other.queue], total=self._is_quiet)]
+        if self._room.is_laden(need):
+            kin = (it.queue for it in self._room.standing_kin(need))
+            return [Obstacle(Cause.SHARED_LIMIT, list(islice(kin, MAX_NAMED)), not queue.at_work)]
         if self._room.is_backed_up(need, 1 / 2):
             if 2 * need.backlog_bytes > need.account.backlog_bytes:
                 return [Obstacle(Cause.SLOTS)]

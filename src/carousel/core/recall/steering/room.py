@@ -1,7 +1,7 @@
 """Whether a task may open. The *usable* room is the cap, less pins and backlogs."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -43,9 +43,12 @@ TOP = 0.98  # and a request of a higher priority
 PINNED = 1 / 2  # of the cap: how far all but the last may take the pins,
 PINNED_ROOMY, ROOMY = 2 / 3, 1 / 5  # and how far while so much of the cap is free
 LEAST_SHARE, EXCESS = 1 / 16, 4  # what a party's requests hold beyond its share counts this often
-# Of the cap: how far a campaign with nothing else to read may take pins and backlogs for another...
-SPILL_HELD = 7 / 8  # that runs, and has held tasks,
-SPILL, SPILL_BUSY = 2 / 3, 1 / 2  # or that does not run; on a site with requests or linked tasks
+# Of the cap: how far a campaign may take pins and backlogs for another that...
+SPILL_HELD = 7 / 8  # runs, and has held tasks,
+SPILL = 2 / 3  # or does not run, if it has nothing else to read itself;
+SPILL_BUSY = 1 / 2  # likewise, on a site with requests or linked tasks
+LADEN, LADEN_ALONE = 0.4, 0.75  # of the cap: a party's requests that stand; with no production
+UNCOUNTED = 1 / 2  # of the cap: how far a new leader fills it before it knows the backlogs
 HELD = 1 / 3  # of the room that the others leave: the inputs of a campaign's held tasks
 RESERVES = 1 / 2  # of the cap: the most that is kept for the next tasks of healthy productions
 FEW_READERS = 16  # of a pin, whose other inputs are looked at
@@ -98,10 +101,11 @@ class Room:
     def usable_bytes(self) -> float:
         return self._scale.cap_bytes - self._books.pinned_bytes - self.backlog_bytes
 
-    def begin_step(self) -> None:
+    def begin_step(self, *, knows_backlogs: bool = True) -> None:
         """Count what the campaigns hold. A crowd of them is counted less often."""
         books, now, running = self._books, self._context.now, self._queues.running
         self.free_bytes, self._largest_bytes = books.free_bytes, max(self._buffer.shares, default=0)
+        self.free_bytes -= 0 if knows_backlogs else int((1 - UNCOUNTED) * self._scale.cap_bytes)
         crowd = (len(running) + len(self.busy)) // 128
         if now < self._surveyed_at + crowd * self._context.durations.crowd_look_s:
             return
@@ -109,7 +113,7 @@ class Room:
         self._is_idle = all(it.queue.stalled for it in needs.values() if it.stops)
         seen = self.busy | dict.fromkeys(needs[it] for it in running if it in needs)
         for need in seen:
-            need.account.backlog_bytes = 0
+            need.account.backlog_bytes = need.party.idle_bytes = 0
         self.busy = {need: None for need in seen if need.is_live and self._weigh(need)}
         self.backlog_bytes = sum([need.backlog_bytes for need in self.busy])
         self._working_bytes = sum([it.working_bytes for it in self.busy if not it.queue.stalled])
@@ -146,6 +150,7 @@ class Room:
             need.unready_bytes = need.ordered_bytes
         if need.is_request:
             need.account = self.account_of(need)
+            need.party.idle_bytes += need.backlog_bytes * queue.standing
         need.account.backlog_bytes += need.backlog_bytes - queue.held_bytes * (not need.is_request)
         self.credit(need)
         return need.opened_bytes > 0 or bool(need.owed)
@@ -262,7 +267,19 @@ class Room:
             return False
         return self.free_bytes - need.unread_bytes >= (1 - PREFETCH) * self._scale.cap_bytes
 
+    def is_laden(self, need: Need) -> bool:
+        """Return whether it is a request of a party whose sick requests hold all that they may."""
+        most = LADEN if self.productions else LADEN_ALONE
+        return need.is_request and need.party.idle_bytes > most * self._scale.cap_bytes
+
+    def standing_kin(self, need: Need) -> Iterator[Need]:
+        """Yield the requests of its party that are stalled or held."""
+        kin = (it for it in self.busy if it.party is need.party and it.is_request and it.is_live)
+        return (it for it in kin if it.queue.standing and it is not need)
+
     def is_full(self, need: Need, part: float) -> bool:
+        if self.is_laden(need):
+            return True
         if not (need.backlog_bytes or need.has_opened):
             return need.is_request and self.is_backed_up(need, part)
         return not self.room_for(need) or self.is_backed_up(need, part)
@@ -324,18 +341,20 @@ class Room:
         is_welcome = welcome.get(other, True) and not self.is_backed_up(other, part)
         if other is need or (not is_welcome and self.fits(need, other)):
             return False
-        if not is_welcome and welcome.spills and self._may_spill(other):
+        if not is_welcome and self._may_spill(other, welcome):
             return False
         welcome[other] = is_welcome
         return not is_welcome
 
-    def _may_spill(self, other: Need) -> bool:
-        queue, books = other.queue, self._books
-        if not (queue.standing or queue.resting):
-            return False
-        most = SPILL_BUSY if self.has_requests() or books.linked else SPILL
+    def _may_spill(self, other: Need, welcome: Welcome) -> bool:
+        queue, books, cap = other.queue, self._books, self._scale.cap_bytes
         idle_bytes = books.pinned_bytes + self.backlog_bytes + other.unready_bytes
-        return idle_bytes < (most if queue.stalled else SPILL_HELD) * self._scale.cap_bytes
+        if queue.standing and not (queue.stalled or other.is_request):
+            return idle_bytes < SPILL_HELD * cap
+        most = SPILL_BUSY if self.has_requests() or books.linked else SPILL
+        return (
+            welcome.spills and (queue.standing or bool(queue.resting)) and idle_bytes < most * cap
+        )
 
     def find_sharer(self, need: Need, new: list[int], welcome: Welcome) -> Need | None:
         """Return a backed-up campaign that reads one of the new files. For a production, also
@@ -422,7 +441,7 @@ class Room:
         if starved and starved[0] is not need and self._working_bytes + self._books.unready_bytes:
             free -= starved[1]
         if need.has_opened:  # its first task may take what is kept for others
-            free = min(free, self._space_for(need))
+            free = min(free, max(self._space_for(need), (free - self._kept_from(need)) / 2))
         if size_bytes <= max(free, 0) and not self.is_full(need, 1):
             return False
         its_turn = not starved or starved[0] is need

@@ -69,6 +69,7 @@ class Steering(Guarded):
         self._tick_at = self._woken_at = self._rescued_at = -np.inf
         self._seen: object = None  # the room and the backlog, when sleepers were last woken
         self._is_stirred = True  # something that limits the visits has changed
+        self._knows_backlogs = False  # a new leader has found the tasks that are ready
         self._is_resumed = False  # an earlier leader's half-read tasks are open again
         self._rescued: object = None  # how things stood when the way out was last sought
         self._wants_a_plan = False
@@ -236,7 +237,10 @@ class Steering(Guarded):
 
     # A step.
 
-    def advance(self) -> None:
+    def advance(self, *, workers_known: bool) -> None:
+        knows_backlogs = workers_known and (self._knows_backlogs or not self._queues.searching)
+        self._is_stirred |= knows_backlogs != self._knows_backlogs
+        self._knows_backlogs = knows_backlogs
         buffer, visits, books = self._buffer, self._visits, self.books
         books.begin_step()
         if visits.timing:
@@ -298,7 +302,7 @@ class Steering(Guarded):
             self._orders.begin_step()
             self._note_closed()
             self._routes.awaits_line = self.awaits_line()
-            self.room.begin_step()
+            self.room.begin_step(knows_backlogs=self._knows_backlogs)
             self._pack()
             self._resume_half_read()
             if is_tick:
@@ -364,7 +368,7 @@ class Steering(Guarded):
 
     def _resume_half_read(self) -> None:
         """Open again the tasks of which an earlier leader has read half or more."""
-        if self.roster.busy or self._is_resumed:
+        if self._is_resumed or self.roster.busy or not self._knows_backlogs:
             return
         self._is_resumed, size = True, self._files.size
         for need in list(self.books.linked):
@@ -465,7 +469,7 @@ class Steering(Guarded):
             books.unsure += books.drop_debts(owed)
             self._recount()
             self._wants_a_plan |= bool(self.guard)  # which may still count those files
-        self.room.begin_step()
+        self.room.begin_step(knows_backlogs=self._knows_backlogs)
         for need, task in self._sure_tasks():
             inputs = need.queue.campaign.inputs(task)
             fits = sum(map(self._files.size.item, books.unbooked(inputs))) <= self.room.free_bytes
