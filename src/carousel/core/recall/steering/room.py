@@ -437,7 +437,7 @@ class Room:
 
     def _lacks_room(self, need: Need, size_bytes: int) -> bool:
         """Room is kept for one campaign at a time that has nothing open."""
-        free, starved = self.free_bytes, self._starved
+        free, starved = float(self.free_bytes), self._starved
         if starved and starved[0] is not need and self._working_bytes + self._books.unready_bytes:
             free -= starved[1]
         if need.has_opened:  # its first task may take what is kept for others
