@@ -12,6 +12,7 @@ from checker import holdups
 # Between machines' clocks.
 SLACK_S = 0.1
 COMPLAINT_S = 60  # for which a worker may still shun nodes once its own fault is over
+MIRRORED_CLAIMS, MIRRORING_S = 64, 2  # a file with so many gets a mirror, which takes up to so long
 UNTOLD_S = 5  # for which it may do so with no alarm
 # The faults of a worker that strike its way to the storage nodes.
 STORAGE_LINKS = ("cut", "mute", "deaf", "cut-storage", "mute-storage", "deaf-storage", "slow-net")
@@ -292,6 +293,26 @@ class History:
         has_cause = is_stopping or self._may_be_out_of_reach(first, second.came)
         if not has_cause or first.missed < second.came - SLACK_S:
             return False
+        return self._was_last_read_for(first, second)
+
+    def without_mirrors(self, file: int) -> list[Copy]:
+        """Return the file's copies, but for those that were made from another node's copy while
+        many tasks may have claimed it. Tape's journal must show that, as for a hand-over.
+        """
+        copies = self.copies_of[file]
+
+        def is_mirror(copy: Copy) -> bool:
+            at, claims = copy.came, self.possible_claims(file)
+            sources = (
+                c for c in copies if c.node != copy.node and c.came <= at < c.missed + SLACK_S
+            )
+            is_hot = sum(low < at < high + MIRRORING_S for low, high in claims) >= MIRRORED_CLAIMS
+            return is_hot and any(self._was_last_read_for(source, copy) for source in sources)
+
+        return copies[:1] + [copy for copy in copies[1:] if not is_mirror(copy)]
+
+    def _was_last_read_for(self, first: Copy, second: Copy) -> bool:
+        """Return whether the last read before the second copy came before the first."""
         stamps = (row["at"] for row in self.rows["tape_read"] if row["file"] == first.file)
         times = (stamp - offset_s for stamp in stamps for offset_s in self._date_offsets)
         read_at = max((at for at in times if at < second.came + SLACK_S), default=math.inf)

@@ -73,7 +73,8 @@ def claims(h: History) -> Found:
 
 def no_rereads(h: History) -> Found:
     """A file is staged again only for a new claim, or after a fault of the node that had it."""
-    for file, copies in h.copies_of.items():
+    for file in h.copies_of:
+        copies = h.without_mirrors(file)
         for first, second in itertools.pairwise(c for c in copies if c.came < h.closed_at):
             faults = h.during(first.seen, second.came, "storage")
             if any(

@@ -4,13 +4,13 @@ import os
 import random
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from functools import partial
 
-from checker import archive
 from checker.lab import Lab, both_ways, scaled
 from checker.local import noted, until
 from checker.machines import CLIENTS, Machine
+from checker.scenes import hot_file_age_s
 
 NAMES = [*(f"s{number + 1}" for number in range(12)), "tape", "tape2", "w1", "w2", "w3"]
 FILES = 3_000
@@ -95,20 +95,12 @@ def _victim(lab: Lab, rng: random.Random, who: str) -> Machine | None:
     machines = lab.of(who)
     rng.shuffle(machines)
     if who == "storage":
-        return max(machines, key=lambda node: lab.on(node, partial(_has_hot_file, node)))
+        return max(machines, key=lambda node: lab.on(node, partial(hot_file_age_s, node)))
     return machines[0]
 
 
 def _on_duty(lab: Lab) -> str:
     return next(each.name for each in lab.client.status().tape.services if each.state == "on_duty")
-
-
-def _has_hot_file(node: Machine) -> bool:
-    for path in (node.data / "buffer").iterdir():
-        with suppress(FileNotFoundError):
-            if archive.identify(path.read_bytes()) == archive.SHARED_FILE:
-                return True
-    return False
 
 
 def _holding(lab: Lab, machine: Machine | None, how: str, until_s: float) -> AbstractContextManager:

@@ -12,7 +12,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -311,6 +311,15 @@ def holder(nodes: list[Machine], file: int) -> Machine | None:
     return found[0] if len(found) == 1 else None
 
 
+def hot_file_age_s(node: Machine) -> float:
+    """Return 0 if the node has no copy of the hot file. Its mirrors are younger than it is."""
+    for path in (node.data / "buffer").iterdir():
+        with suppress(FileNotFoundError):
+            if archive.identify(path.read_bytes()) == archive.SHARED_FILE:
+                return time.time() - path.stat().st_mtime
+    return 0
+
+
 @contextmanager
 def hot_file(lab: Lab, name: str) -> Iterator[Machine]:
     """Gives the node that holds the hot file, whose readers share an input with every task."""
@@ -322,8 +331,8 @@ def hot_file(lab: Lab, name: str) -> Iterator[Machine]:
     for campaign, tasks in campaigns.items():
         lab.owner.submit(campaign, tasks, TASK_S)
     until(lambda: all(lab.campaign(c).committed for c in campaigns), "their first commits")
-    until(lambda: holder(nodes, archive.SHARED_FILE) is not None, "one copy of the hot file")
-    yield holder(nodes, archive.SHARED_FILE)
+    until(lambda: max(map(hot_file_age_s, nodes)) > 0, "a copy of the hot file")
+    yield max(nodes, key=hot_file_age_s)
     for campaign in campaigns:
         lab.owner.steer(campaign, "cancel")
 

@@ -119,3 +119,26 @@ def test_a_file_may_be_moved_off_a_node_that_has_just_come_back(
         sample | {"at": moved_at, "node": "s2"},
     ]
     assert len(list(judge.no_rereads(History(rows)))) == rereads
+
+
+@pytest.mark.parametrize(
+    ("tasks", "read_at", "rereads"), [(64, [9], 0), (63, [9], 1), (64, [9, 15], 1), (64, [], 1)]
+)
+def test_a_mirror_is_excused_only_for_a_much_read_file_that_tape_did_not_bring(
+    tasks, read_at, rereads
+):
+    sample = {"kind": "buffer", "node": "s1", "first": False, "came": [7], "went": []}
+    asking = {"kind": "request", "campaign": "a", "tasks": None, "refused": False}
+    rows = [
+        {
+            "kind": "declared",
+            "at": 0,
+            "campaign": "a",
+            "tasks": {f"t{n}": [7] for n in range(tasks)},
+        },
+        asking | {"verb": "submit", "asked": 0, "at": 0},
+        *({"kind": "tape_read", "at": at, "file": 7} for at in read_at),
+        sample | {"at": 10},
+        sample | {"at": 20, "node": "s2"},
+    ]
+    assert len(list(judge.no_rereads(History(rows)))) == rereads
