@@ -674,6 +674,8 @@ class Scheduler(Observed):
             if queue.cramped and not self.awaits_workers:
                 void_forerunners(self._context, queue)
             self.queues.let_sleep(queue)
+            if queue.id not in self.queues.running:
+                self.figures.stalls.pulse(queue)
         self._review_stranded()
         self.admission.review()
         self.errands.review()

@@ -1,6 +1,7 @@
 """An open campaign grows while it and others run, through failovers and in a tight buffer."""
 
 import random
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -117,7 +118,7 @@ def test_a_plan_that_is_overtaken_starts_none_of_the_tasks_that_it_was_to_let_in
     site.command(Limit(lift=True))
     for _ in range(20):
         site.wait(100)
-        for want in site.engine.scheduler.admission.progress.plan.demand.wants:
+        for want in site.engine.scheduler.guarded.plan.demand.wants:
             assert want.tasks.count <= site.catalog.campaigns[want.campaign].tasks.count
     growing.finish()
 
@@ -125,6 +126,9 @@ def test_a_plan_that_is_overtaken_starts_none_of_the_tasks_that_it_was_to_let_in
 @pytest.mark.parametrize("width", [1, 2])
 def test_a_campaign_that_is_cancelled_as_it_takes_in_tasks_keeps_its_books(width):
     site = Site(tidy(40), planning_s=40)
+    usual = site.nodes.settings(0)  # With these settings, even a short list is indexed in a job.
+    site.nodes.settings = lambda _: replace(usual, seats=replace(usual.seats, request_inputs=0))
+    site.fail_over()
     growing = Growing(site, groups(range(40), width), 4)
     site.wait(1_000)
     growing.extend(10)

@@ -373,6 +373,7 @@ def test_steps_of_an_ended_campaign_take_turns(one_at_a_time):
 @pytest.fixture
 def one_seat(monkeypatch):
     monkeypatch.setattr(Seats, "most", property(lambda _: 1, lambda *_: None))
+    monkeypatch.setattr("carousel.core.recall.steering.entrance.MAX_IN_LINE", 1)
 
 
 @pytest.mark.usefixtures("one_seat")

@@ -3,7 +3,7 @@
 import pytest
 
 from carousel.core.catalog.records import TaskState
-from carousel.protocol.commands import HoldCartridge
+from carousel.protocol.commands import HoldCartridge, Limit
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, each, groups, tidy
 
@@ -123,7 +123,8 @@ def test_a_parent_commits_though_its_step_cannot_be_booked_while_tape_is_away():
             node.disconnect()
     site.wait(30)
     asked_at = site.now
-    assert "tasks of reco are queued" in site.tell("calib", "retry", [0]).message
+    is_queued = "tasks of reco are queued" in site.tell("calib", "retry", [0]).message
+    assert is_queued == (site.catalog.campaign("reco").state[0] == TaskState.DEFERRED)
     assert site.now < asked_at + 5
     site.wait(1_200)
     assert site.status("calib").committed == 3
@@ -133,11 +134,13 @@ def test_a_parent_commits_under_a_new_leader_that_has_no_tape_service_to_plan_wi
     site = production(seconds=1_000)
     site.until(lambda: len(site.runs) == FILES)
     site.tell("calib", "abandon", [0])
+    site.command(Limit(drives=0))
     site.planning_s = 500
     site.tell("calib", "retry", [0])
     tape = next(node for node in site.nodes if node.name == "tape")
     site.planning_s, tape.alive = 0, False
     site.restart()
+    site.command(Limit(lift=True))
     site.wait(1_500)
     assert site.status("calib").committed == FILES - 1
     tape.alive = True

@@ -104,7 +104,7 @@ class Stalls:
         self._observed_until = now + len(of.queues.running) // CAMPAIGNS_PER_LOOK_S
         self._pools_at_work = self._longest_run_s = self._tape_patience_s = None
         for queue in of.queues.running.values():
-            self._pulse(queue)
+            self.pulse(queue)
         if len(self._commits) > 2 * len(of.queues.all) + CAMPAIGNS_PER_LOOK_S:
             self._commits = {n: it for n, it in self._commits.items() if n in of.queues.all}
         self.on_look()
@@ -125,7 +125,8 @@ class Stalls:
         patience_s = PATIENCE * (self.tape_patience_s() + self._longest_run_s)
         return not self._longest_run_s or self.still_s(queue) > patience_s
 
-    def _pulse(self, queue: TaskQueue) -> Pulse:
+    def pulse(self, queue: TaskQueue) -> Pulse:
+        """Note the campaign's latest commit. Call this also when it ceases to be looked at."""
         done, now = committed(queue), self._context.now
         if not (pulse := self._commits.get(queue.id)):
             pulse = self._commits[queue.id] = Pulse(done, now if done else -math.inf)
@@ -134,7 +135,7 @@ class Stalls:
 
     def still_s(self, queue: TaskQueue) -> float:
         """Since it last committed or was steered, as far as this leader knows."""
-        return self._context.now - max(self._pulse(queue).at, self._context.started_at)
+        return self._context.now - max(self.pulse(queue).at, self._context.started_at)
 
     def has_waited_long(self, queue: TaskQueue) -> bool:
         """Whether it has stood still for longer than mounts and reads explain."""

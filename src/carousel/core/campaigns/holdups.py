@@ -106,18 +106,21 @@ class SteeringHoldups(Holdups):
             elif other is need:
                 cramped += [need] * (cause is not Cause.LIBRARY)
             elif other.is_live and (cause is Cause.SHARER or self.stands(other.queue)):
-                gains = gains_if_it_yields(self._catalog, need.queue.campaign, other.queue.campaign)
-                barring.update([other.queue.id] * gains)
+                barring.update([other.queue.id] * self._gains(need, other))
         if not cramped or self._steering.lack is Lack.NOTHING:
             return barring, set()
         holders = self._room.busy | self._steering.books.linked
         idle = {
             need.queue.id: size_bytes
             for need in holders
-            if need.is_live and cramped != [need] and (size_bytes := self.idle_bytes(need.queue))
+            if need.is_live and (size_bytes := self.idle_bytes(need.queue))
+            if any(self._gains(waiter, need) for waiter in cramped)
         }
         is_harmful = sum(idle.values()) > HARMLESS_FRACTION * self._steering.scale.cap_bytes
         return barring, set(idle) if is_harmful or self._steering.quiet else set()
+
+    def _gains(self, waiter: Need, holder: Need) -> bool:
+        return gains_if_it_yields(self._catalog, waiter.queue.campaign, holder.queue.campaign)
 
     def _is_hungry(self, need: Need) -> bool:
         """Return whether the campaign would run more tasks if it had their files."""

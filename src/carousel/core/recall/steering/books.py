@@ -278,6 +278,8 @@ class Books:
             del self.pins[file]
             self.pinned_bytes -= size
             self.guests.discard(file)
+            if not self.pins:
+                self.old_pins.clear()
 
     def _unbook(self, file: int) -> None:
         for need in list(self.pins.get(file, ())):

@@ -115,7 +115,8 @@ class Room:
         for need in seen:
             need.account.backlog_bytes = need.party.idle_bytes = 0
         self.busy = {need: None for need in seen if need.is_live and self._weigh(need)}
-        self.backlog_bytes = sum([need.backlog_bytes for need in self.busy])
+        backlog_bytes = sum([need.backlog_bytes for need in self.busy])  # may count a file twice
+        self.backlog_bytes = min(backlog_bytes, self._buffer.used_bytes)
         self._working_bytes = sum([it.working_bytes for it in self.busy if not it.queue.stalled])
         books.unready_bytes = sum([need.unready_bytes for need in self.busy])
         self._reserves = {need: its for need in self.productions if (its := self._reserve(need))}
@@ -139,7 +140,7 @@ class Room:
     def _weigh(self, need: Need) -> bool:
         queue, task_bytes = need.queue, need.queue.task_bytes
         unlisted = sum(map(len, queue.bulk))
-        need.backlog_bytes = queue.pinned_bytes + unlisted * task_bytes + need.parent_bytes
+        need.backlog_bytes = queue.pinned_bytes + unlisted * task_bytes + self._unfed_bytes(need)
         need.working_bytes = queue.running_bytes
         if not (need.ordered_bytes or need.owed):
             need.unready_bytes = 0
@@ -154,6 +155,16 @@ class Room:
         need.account.backlog_bytes += need.backlog_bytes - queue.held_bytes * (not need.is_request)
         self.credit(need)
         return need.opened_bytes > 0 or bool(need.owed)
+
+    def _unfed_bytes(self, need: Need) -> float:
+        """Return what a step keeps for its parent's tasks. If it is well, those that run or are
+        ready count only as the parent's.
+        """
+        step = need.queue.campaign.step
+        if not (step and need.parent_bytes) or need.queue.stalled:
+            return need.parent_bytes
+        parents = filter(None, (self._queues.live.get(it.id) for it in step.parent.family))
+        return max(need.parent_bytes - sum([q.running_bytes + q.backlog_bytes for q in parents]), 0)
 
     def credit(self, need: Need) -> None:
         queue = need.queue

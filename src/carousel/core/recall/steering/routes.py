@@ -147,9 +147,12 @@ class Routes:
         return self._room.try_open(need, task, need, turn.welcome)
 
     def _is_short(self, files: Ints) -> bool:
+        """What is opened whole passes the limits on backlogs, so it must be little of the cap."""
         if len(files) > MAX_OPENED_WHOLE:
             return False
-        return bool(self._files.size[distinct(files)].sum() < ERRAND * self._scale.toll_bytes)
+        scale = self._scale
+        most_bytes = min(ERRAND * scale.toll_bytes, scale.cap_bytes / 4 / scale.drives)
+        return bool(self._files.size[distinct(files)].sum() < most_bytes)
 
     # Debts.
 

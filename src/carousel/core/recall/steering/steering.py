@@ -40,6 +40,7 @@ from carousel.protocol.tape import Read
 from carousel.protocol.worker import Result
 
 WOKEN = 4  # campaigns without a turn that are tried again when room has come
+DRIFT = 1 / 64  # of the cap: steps are weighed again when so much has been read or committed
 MAX_RESUMED = 2**14  # half-read tasks that a new leader opens again at once
 
 
@@ -67,6 +68,7 @@ class Steering(Guarded):
         self._joined = np.zeros(0, np.int32)  # the files that the last plan's proof had to count
         self._places: object = self._where_files_are()
         self._tick_at = self._woken_at = self._rescued_at = -np.inf
+        self._weighed_bytes = 0.0  # read and committed, when the steps were last weighed
         self._seen: object = None  # the room and the backlog, when sleepers were last woken
         self._is_stirred = True  # something that limits the visits has changed
         self._knows_backlogs = False  # a new leader has found the tasks that are ready
@@ -158,11 +160,19 @@ class Steering(Guarded):
         return guard
 
     def obey(self, guard: Guard | None) -> None:
-        """A new guard counts the debts that it has room for. It is asked again for the others."""
+        """A new guard counts the debts that it has room for. The others are dropped, since they
+        could not be ordered, and would keep the room of the line's first task.
+        """
         super().obey(guard)
+        refused = list[int]()
         for file in self.books.owed_on if guard else ():
             if guard and guard.grant(file, size := self._files.size.item(file)):
                 guard.count(file, size)
+            else:
+                refused.append(file)
+        if refused:
+            self.books.unsure += self.books.drop_debts(refused)
+            self.reconsider()
 
     def promise(self, size_bytes: int) -> None:
         self.promised_bytes = size_bytes
@@ -302,6 +312,7 @@ class Steering(Guarded):
             self._orders.begin_step()
             self._note_closed()
             self._routes.awaits_line = self.awaits_line()
+            self._weigh_steps(is_tick)
             self.room.begin_step(knows_backlogs=self._knows_backlogs)
             self._pack()
             self._resume_half_read()
@@ -389,7 +400,6 @@ class Steering(Guarded):
         room, scale = self.room, self.scale
         self._tick_at = self._context.now + scale.tick_s
         self._shares.tick()
-        self._weigh_steps()
         unread_bytes = 0.0
         for need in room.productions:
             need.uptime += (bool(need.queue.slots) - need.uptime) * scale.tick_s / scale.day_s / 2
@@ -418,8 +428,13 @@ class Steering(Guarded):
     def _is_for_the_stalled(self, file: int) -> bool:
         return all(need.queue.stalled for need in self.books.claimants(file).owners)
 
-    def _weigh_steps(self) -> None:
+    def _weigh_steps(self, is_tick: bool) -> None:
         """A step's task may have its files, and wait for its parent's task."""
+        done_bytes = sum([need.counted_bytes for need in self.room.productions])
+        moved_bytes = self._visits.read_bytes + done_bytes
+        if not is_tick and abs(moved_bytes - self._weighed_bytes) < DRIFT * self.scale.cap_bytes:
+            return
+        self._weighed_bytes = moved_bytes
         for need in [need for need in self.books.needs.values() if need.queue.campaign.step]:
             queue, (files, tasks) = need.queue, self.books.booked_inputs(need)
             waits = (queue.campaign.state[tasks] | queue.place[tasks]) == 0
