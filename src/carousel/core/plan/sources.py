@@ -48,8 +48,8 @@ class _Side(NamedTuple):
 def choose(sources: Sources, first: Ints, second: Ints, size: Ints, load_s: Floats) -> Flags:
     """Return which files to read from their second cartridges. Add the work to `load_s`."""
     library, closed, count = sources.library, sources.closed, len(sources.library)
-    seconds = _has_choice(sources, first, second) & closed[first]
-    free, size = _has_choice(sources, first, second) & ~seconds, np.maximum(size, 1)
+    seconds = has_choice(sources, first, second) & closed[first]
+    free, size = has_choice(sources, first, second) & ~seconds, np.maximum(size, 1)
     fixed = np.bincount(np.where(seconds, second, first), size * ~free, count).astype(float)
     load_s += np.bincount(library, sources.drive_s(fixed), len(load_s))
     if not free.any():
@@ -78,7 +78,7 @@ def choose(sources: Sources, first: Ints, second: Ints, size: Ints, load_s: Floa
     return seconds
 
 
-def _has_choice(sources: Sources, first: Ints, second: Ints) -> Flags:
+def has_choice(sources: Sources, first: Ints, second: Ints) -> Flags:
     known = (second >= 0) & (second < len(sources.library))
     second = second * known
     elsewhere: Flags = sources.library[second] != sources.library[first]
@@ -112,16 +112,14 @@ def sourced(demand: Demand, joiners: list[Want], sources: Sources, seconds: Seco
     unread = ~settled
     unread[demand.on_disk] = False  # those get a place too, since they may be lost
     single, double = np.zeros((2, len(sources.library)), np.bool_)
-    for wants in _tiers([*demand.wants, *joiners]):
-        wanted = np.zeros(len(cartridge), np.bool_)
-        for want in wants:
-            wanted[want.tasks.inputs[repeated(want.open, np.diff(want.tasks.offsets))]] = True
+    for wants in tiers([*demand.wants, *joiners]):
+        wanted = wanted_files(wants, len(cartridge))
         files = np.flatnonzero(wanted & ~settled).astype(np.int32)
         settled |= wanted
         first, (second, second_position) = cartridge[files], seconds(files)
         moved = choose(sources, first, second, demand.size[files] * unread[files], load_s)
         cartridge[files[moved]], position[files[moved]] = second[moved], second_position[moved]
-        free = _has_choice(sources, first, second) & ~sources.closed[first]
+        free = has_choice(sources, first, second) & ~sources.closed[first]
         single[cartridge[files[~free]]] = double[cartridge[files[free]]] = True
     files = np.flatnonzero(cartridge != demand.cartridge).astype(np.int32)
     listed = Entries(files, *(it[files] for it in (demand.size, demand.cartridge, demand.position)))
@@ -136,7 +134,16 @@ def sourced(demand: Demand, joiners: list[Want], sources: Sources, seconds: Seco
     )
 
 
-def _tiers(wants: list[Want]) -> list[list[Want]]:
+def wanted_files(wants: list[Want], count: int) -> Flags:
+    """Return which of so many files the open tasks read."""
+    wanted = np.zeros(count, np.bool_)
+    for want in wants:
+        tasks = want.tasks.head(len(want.open))
+        wanted[tasks.inputs[repeated(want.open, np.diff(tasks.offsets))]] = True
+    return wanted
+
+
+def tiers(wants: list[Want]) -> list[list[Want]]:
     """Group the campaigns that will be read at about the same time, the earliest first."""
     small = SMALL_FRACTION * sum(len(want.tasks.inputs) for want in wants)
     tiers: dict[tuple[int, bool], list[Want]] = {}

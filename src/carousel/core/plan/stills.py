@@ -29,9 +29,12 @@ class Stills:
 
     def unpacked(self, demand: Demand) -> Demand:
         """Fill in the flags of the wants, and return the demand that has them."""
+        self.unpack()
+        return demand
+
+    def unpack(self) -> None:
         for flags, bits in self._packed:
             flags[:] = bits if isinstance(bits, np.bool_) else np.unpackbits(bits, count=len(flags))
-        return demand
 
     def _flags(self, campaign: Campaign, test: Callable[[NDArray[Any]], Flags]) -> Flags:
         flags = np.empty(len(campaign.state), np.bool_)  # which takes no memory yet

@@ -4,11 +4,13 @@ are held, and it is tried again at growing intervals until it comes.
 
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator, Mapping
+from copy import copy as shallow_copy
 from functools import partial
 
 import numpy as np
 
 from carousel.core.buffer.store import ORDERED, Copy
+from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
@@ -35,6 +37,7 @@ class Media:
         self._context, self._queues, self._files = context, queues, context.catalog.files
         self.failing, self._holding = FailingFiles(context), Holding(context, queues)
         self.detours: dict[int, tuple[int, int]] = {}  # file: the copy that has not failed
+        self._turned: Flags = np.zeros(0, np.bool_)  # by file: its copy in another library is read
         self.unreadable: dict[int, str] = {}  # cartridges that only retries may mount: why
         self.rerouted = False  # since the planner last looked
         self.faults: dict[int, int] = {}  # by file: its failed reads, short of `MAX_MOUNTS`
@@ -56,7 +59,8 @@ class Media:
         if detour := self.detours.get(file):
             return detour[0]
         first, out = int(self._files.cartridge[file]), self.libraries.out
-        twin = self._twin(file) if first in out else None
+        is_turned = file < len(self._turned) and self._turned.item(file)
+        twin = self._twin(file) if is_turned or first in out else None
         return twin[0] if twin and twin[0] not in out else first
 
     def sound_source(self, file: int) -> Library | None:
@@ -78,10 +82,31 @@ class Media:
     def cartridges(self, files: Ints) -> Ints:
         """Do as `cartridge` for many files."""
         first, second = self.copies(files)
-        if self.libraries.out:
-            out = partial(self.libraries.holding, lambda library: library.out)
-            return np.where(out(first) & (second >= 0) & ~out(second), second, first)
-        return first
+        if not (self.libraries.out or len(self._turned)):
+            return first
+        out = partial(self.libraries.holding, lambda library: library.out)
+        turns, known = out(first), files < len(self._turned)
+        turns[known] |= self._turned[files[known]]
+        return np.where(turns & (second >= 0) & ~out(second), second, first)
+
+    def turn(self, files: Ints, turned: Flags) -> bool:
+        """Set which of these files come from their second library. Return whether any changed."""
+        self._turned = extended(self._turned, len(self._files))
+        changed = bool((self._turned[files] != turned).any())
+        self._turned[files] = turned
+        return changed
+
+    def at_second_copies(self, count: int) -> tuple[Ints, Ints, Ints]:
+        """Return which of the first files come from their second library, and their places."""
+        files = np.arange(count, dtype=np.int32)
+        files = files[self.cartridges(files) == self.copies(files)[1]]
+        return files, *self._files.seconds(files)
+
+    def frozen(self) -> "Media":
+        """Return a copy that says where files are, for work beside the loop."""
+        media = shallow_copy(self)
+        media.detours = self.detours.copy()
+        return media
 
     def copies(self, files: Ints) -> tuple[Ints, Ints]:
         """Return a cartridge for each file, and one in another library that will do too, or -1."""

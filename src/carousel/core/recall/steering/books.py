@@ -151,6 +151,10 @@ class Books:
                     need.routes.setdefault(library_of(cartridge), deque()).append(cartridge)
                 self.wants_a_drive(need, cartridge)
 
+    def add_stops_for(self, need: Need, files: Ints) -> None:
+        """Likewise for these files, which the index may have in either of two libraries."""
+        self.add_stops(need, np.union1d(*self._media.copies(files)).tolist())
+
     def drop_stops(self, need: Need) -> None:
         for cartridge in need.stops:
             del self.callers[cartridge][need]
@@ -363,8 +367,7 @@ class Books:
             if not (need := self.needs.get(campaign)):
                 continue
             if not need.linked:
-                its = its[need.queue.campaign.state[tasks] == 0]
-                self.add_stops(need, distinct(self._media.cartridges(its)).tolist())
+                self.add_stops_for(need, its[need.queue.campaign.state[tasks] == 0])
                 continue
             known = tasks < len(need.marks)
             is_open = need.marks[tasks[known]] == OPEN

@@ -2,14 +2,14 @@
 
 from collections import Counter
 from collections.abc import Iterable
-from copy import copy
 from functools import partial
 
 import numpy as np
 
 from carousel.core.context import Context
-from carousel.core.plan.demand import Ints, distinct
+from carousel.core.plan.demand import Ints
 from carousel.core.recall.media import Media
+from carousel.core.recall.steering.balance import Balance
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.index import Index, make_index
 from carousel.core.recall.steering.needs import Account, Need
@@ -29,11 +29,11 @@ class Roster:
         self,
         context: Context,
         parts: tuple[TaskQueues, Media],
-        rules: tuple[Books, Room, Turns, Routes, Shares],
+        rules: tuple[Books, Room, Turns, Routes, Shares, Balance],
     ) -> None:
         self._context, self._files = context, context.catalog.files
         (self._queues, self._media), self._books = parts, rules[0]
-        self._room, self._turns, self._routes, self._shares = rules[1:]
+        self._room, self._turns, self._routes, self._shares, self._balance = rules[1:]
         self._changed: dict[TaskQueue, None] = {}
         self._unindexed: dict[Need, None] = {}
         self._indexing: set[Need] = set()  # beside the loop
@@ -53,8 +53,7 @@ class Roster:
         if need.linked or not need.index or need in self._indexing:
             self._unindexed[need] = None
         else:
-            cartridges = self._media.cartridges(queue.campaign.tasks.inputs_of(tasks))
-            self._books.add_stops(need, distinct(cartridges).tolist())
+            self._books.add_stops_for(need, queue.campaign.tasks.inputs_of(tasks))
 
     def reindex(self, needs: Iterable[Need]) -> None:
         self._unindexed |= dict.fromkeys(needs)
@@ -76,12 +75,17 @@ class Roster:
                 self.stopped(queue)
             elif queue.id in self._queues.live:
                 self._update(self._books.needs.get(queue.id) or self._add(queue))
-        inputs = 0
+        inputs, balance = 0, self._balance
+        balance.advance()
         for need in [need for need in self._unindexed if need not in self._indexing]:
+            if balance.busy and not need.is_request:
+                continue
             if inputs > INPUTS_PER_STEP:
                 self._context.wake(self._context.now)
                 break
             del self._unindexed[need]
+            if balance.applies and need.is_request:
+                balance.choose_for(need)
             inputs += self._index(need)
 
     def _add(self, queue: TaskQueue) -> Need:
@@ -113,6 +117,8 @@ class Roster:
             self._books.unsure.append(need)
         if not need.index or need.index.count != queue.campaign.tasks.count:
             self._unindexed[need], need.declared_s = None, 0
+            if not need.is_request:
+                self._balance.review()
         else:
             self._turns.wake(need)
 
@@ -138,8 +144,7 @@ class Roster:
                 need, make_index(tasks, state == 0, size, self._media.cartridges, usual_bytes)
             )
             return len(tasks.inputs) + LIST_INPUTS
-        media = copy(self._media)
-        media.detours = media.detours.copy()
+        media = self._media.frozen()
         self._indexing.add(need)
         # A task that is opened again meanwhile has the campaign indexed once more.
         self._context.run(

@@ -12,6 +12,7 @@ from carousel.core.plan.demand import Ints, distinct
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
 from carousel.core.recall.report import Cause
+from carousel.core.recall.steering.balance import Balance
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.needs import Need, Refusal, Standing
 from carousel.core.recall.steering.reading import ERRAND, PASSABLE, Reading, Turn
@@ -32,27 +33,29 @@ class Routes:
         self,
         context: Context,
         media: Media,
-        rules: tuple[Books, Room, Turns, Reading],
+        rules: tuple[Books, Room, Turns, Reading, Balance],
         scale: Scale,
     ) -> None:
         self._files, self._media, self._scale = context.catalog.files, media, scale
-        self._books, self._room, self._turns, self._reading = rules
+        self._books, self._room, self._turns, self._reading, self._balance = rules
         self.awaits_line = False  # a linked production is about to come in, and change the routes
         self.resume: dict[int, int] = {}  # cartridge: where its last sweep was interrupted
 
     def lay(self, need: Need) -> None:
-        """First where older productions read too, then as the line goes, then the fullest."""
+        """First where older productions read too, then as the line goes, then where no other
+        library can take over, then the fullest.
+        """
         rank, callers = self._room.line.rank, self._books.callers
         volume = need.index.leads.bytes if need.index else {}
         elders = [it for it in self._room.productions if it.since < need.since]
         if not (elders and self._room.shared_bytes(need)):
             elders = []
 
-        def order(cartridge: int) -> tuple[bool, float, int]:
+        def order(cartridge: int) -> tuple[bool, float, bool, int]:
             is_alone = not any(it in callers[cartridge] for it in elders)
             # Neighbouring tranches share cartridges, so they keep their order.
             last = cartridge if self._files.tranches else -volume[cartridge]
-            return is_alone, rank.get(cartridge, math.inf), last
+            return is_alone, rank.get(cartridge, math.inf), cartridge in self._balance.doubled, last
 
         need.routes = {}
         for cartridge in sorted(need.stops, key=order):

@@ -19,6 +19,7 @@ from carousel.core.recall.media import Media
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.report import Cause
 from carousel.core.recall.retries import Retries
+from carousel.core.recall.steering.balance import Balance
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.drives import Drives
 from carousel.core.recall.steering.line import Line, draw, first_of
@@ -55,11 +56,17 @@ class Steering(Guarded):
         self._shares = shares = Shares(context, scale)
         self.turns = turns = Turns(context, media.libraries, room, shares, scale)
         reading = Reading(context, (buffer, media), (books, room, turns), scale)
-        self._routes = routes = Routes(context, media, (books, room, turns, reading), scale)
+        self._balance = balance = Balance(context, (buffer, visits, media), books)
+        balance.on_change = self._rebalanced
+        self._routes = routes = Routes(
+            context, media, (books, room, turns, reading, balance), scale
+        )
         self._orders = Orders(context, (buffer, queues, visits, media), books, self, scale)
         rules = books, room, turns, reading, routes
         self.visitors = Drives(context, (visits, media, self, self._orders), rules, scale)
-        self.roster = Roster(context, (queues, media), (books, room, turns, routes, shares))
+        self.roster = Roster(
+            context, (queues, media), (books, room, turns, routes, shares, balance)
+        )
         self._relief = Relief(context, media, books, room, scale)
         self._scouts = Scouts(self._files, books, room, scale)
         self._retries = Retries(context, buffer, visits, media)
@@ -131,14 +138,14 @@ class Steering(Guarded):
         return prove(demand)
 
     def begin_plan(self, joiners: list[Want]) -> Callable[[Demand], Demand]:
-        self._wants_a_plan = False
+        self._wants_a_plan, place = False, self._balance.placing()
 
         def note_joined(demand: Demand) -> Demand:
             joined = np.zeros(len(demand.size), np.bool_)
             for want in (*demand.wants, *joiners):
                 joined[want.tasks.inputs[: None if want.joined else 0]] = True
             self._joined = np.flatnonzero(joined).astype(np.int32)
-            return demand
+            return place(demand)
 
         return note_joined if joiners or self._queues.swept else lambda demand: demand
 
@@ -213,8 +220,8 @@ class Steering(Guarded):
         return
 
     def _where_files_are(self) -> object:
-        detours = self._media.detours
-        return len(self._files.replaced), self._libraries.out, hash(frozenset(detours.items()))
+        closed = self.closed if self._balance.applies else self._libraries.out
+        return len(self._files.replaced), closed, hash(frozenset(self._media.detours.items()))
 
     def rerouted(self) -> None:
         self.reconsider()
@@ -222,7 +229,16 @@ class Steering(Guarded):
             self._places, books = places, self.books
             books.unsure += books.drop_debts(books.owed_on)
             books.measure()
+            self._balance.review()
             self.roster.reindex(books.needs.values())
+
+    def _rebalanced(self) -> None:
+        self.roster.reindex(self.room.productions)
+        self._wants_a_plan |= bool(self._queues.swept)  # for the line's order of the cartridges
+
+    def enforce_limits(self) -> None:
+        super().enforce_limits()
+        self.rerouted()  # a file on a held cartridge may be in another library too
 
     def committed(self, results: list[Result]) -> None:
         books = self.books
