@@ -8,7 +8,7 @@ import typer
 
 from carousel import units
 from carousel.errors import BadInput
-from carousel.protocol import template
+from carousel.protocol import commands, template
 from carousel.protocol.commands import SettingsChange
 
 
@@ -48,6 +48,9 @@ KeepLogs = Annotated[bool | None, _option("Of tasks that succeed, in their outpu
 TraceProcesses = Annotated[bool | None, _option("Turn it off for tracers and setuid programs.")]
 MayFail = Annotated[Text, _option("Harmless ends of stages and jobs; or `none`.", "NAME:N,NAME:N")]
 Intermediate = Annotated[bool | None, _option("Remove outputs once their steps have read them.")]
+KeepFor = Annotated[
+    commands.KeepFor | None, _option("For which tasks the files of requests are kept.")
+]
 DiscardUnread = Annotated[bool | None, _option("Even those with files that no step reads.")]
 
 

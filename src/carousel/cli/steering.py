@@ -167,6 +167,7 @@ def amend(
     time_growth: settings.TimeGrowth = None,
     intermediate: settings.Intermediate = None,
     discard_unread: settings.DiscardUnread = None,
+    keep_for: settings.KeepFor = None,
     keep_logs: settings.KeepLogs = None,
     trace_processes: settings.TraceProcesses = None,
     dry_run: DryRunOption = False,
@@ -188,7 +189,7 @@ def amend(
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
         keep_logs=keep_logs, trace_processes=trace_processes, discard_unread=discard_unread,
         max_running=max_running, container=container, gpus=gpus, files_per_task=files_per_task,
-        optional_files=optional_files or [],
+        optional_files=optional_files or [], keep_for=keep_for,
     )  # fmt: skip
     change = commands.Amend(
         campaign=campaign,
@@ -298,6 +299,7 @@ def limit(
             help="A campaign that holds others up for so long gives up claims; or `none`.",
         ),
     ] = None,
+    keep_for: settings.KeepFor = None,
     dry_run: DryRunOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
@@ -308,7 +310,12 @@ def limit(
     if yield_after is not None:
         after = "none" if yield_after == "none" else units.parse_duration(yield_after, bare=False)
     command = commands.Limit(
-        drives=drives, buffer_bytes=buffer_bytes, lift=lift, yield_after_s=after, dry_run=dry_run
+        drives=drives,
+        buffer_bytes=buffer_bytes,
+        lift=lift,
+        yield_after_s=after,
+        keep_for=keep_for,
+        dry_run=dry_run,
     )
     send(cluster, command, as_json)
 

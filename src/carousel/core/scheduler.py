@@ -462,7 +462,7 @@ class Scheduler(Observed):
                 self.buffer.write_off(self.buffer.store(record.node))
             case r.DeletesWrittenOff():
                 self.buffer.write_off_deletes(self.buffer.store(record.node))
-            case r.Limited() | r.CartridgeHeld():
+            case r.Limited() | r.CartridgeHeld() | r.KeptFor():
                 self.guarded.enforce_limits()
                 if isinstance(record, r.CartridgeHeld):
                     self.media.review_holds()
@@ -603,6 +603,7 @@ class Scheduler(Observed):
             self._mended(queue)
         self.queues.upset()
         self.preemption.watch(queue)
+        self.guarded.reconsider()
 
     def _mended(self, queue: TaskQueue) -> None:
         self.blame.reset(queue)

@@ -13,6 +13,11 @@ MAY_FAIL = ("grep:1", "diff:1", "cmp:1")  # their status 1 is an answer
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 Count = Annotated[int, Meta(ge=0, le=2**62)]
 Seconds = Annotated[float, Meta(gt=0, le=1e12)]
+# For which of a campaign's tasks the buffer keeps a file that was read for a request. "started"
+# cuts the waits of requests beside a long chain of linked tasks from days to hours, for a few
+# percent more reads. It is off, since it gives up part of promise 1. `why` says when it would help.
+# See journal/keep-for-started.md.
+KeepFor = Literal["all", "started"]
 Patience = Annotated[float, Meta(ge=0, le=1e12)]  # in seconds
 Priority = Annotated[int, Meta(ge=-1_000, le=1_000)]
 Retries = Annotated[int, Meta(ge=0, le=100)]
@@ -142,6 +147,7 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     out_of_retries: Literal["hold", "defer"] = "hold"
     time_limit_s: Seconds | None = None
     may_step_aside: bool = False
+    keep_for: KeepFor = "all"
     deadline: float | None = None  # Unix time
     estimate_s: Seconds | None = None  # of a task's run time, until some have been seen
     cores: Count = 0
@@ -179,6 +185,7 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     retries: Retries | None = None
     intermediate: bool | None = None
     discard_unread: bool | None = None
+    keep_for: KeepFor | None = None
     keep_logs: bool | None = None
     trace_processes: bool | None = None
     may_fail: Excuses | None = None
@@ -228,6 +235,7 @@ class Limit(Command, frozen=True, kw_only=True):
     lift: bool = False
     # How long a campaign may hold others up before it gives up claims. `lift` leaves it as it is.
     yield_after_s: Patience | Literal["none"] | None = None
+    keep_for: KeepFor | None = None  # for every campaign. `lift` leaves it as it is
 
 
 class HoldCartridge(Command, frozen=True, kw_only=True):

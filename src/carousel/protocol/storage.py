@@ -126,6 +126,9 @@ class SetShare(Message):
     joining: int = 0  # for its disk to remember, so that a copy from before is known as one
 
 
+Reason = Literal["released", "lost", "evicted"]
+
+
 class Delete(Message):
     """Unlink copies, arriving ones too. Each is answered in a Removed, even an unknown one, and
     is refused if it arrives afterwards. `lost` is for a spare or written-off copy.
@@ -135,7 +138,7 @@ class Delete(Message):
     """
 
     copies: list[int]
-    reason: Literal["released", "lost"] = "released"
+    reason: Reason = "released"
     sequence: int = 0  # of the log, durable when this was sent; only for the node's event log
     # For reads that were given up. One that has come whole after all is kept, and is answered by
     # its Staged or by the hello.

@@ -181,3 +181,5 @@ def _decide(client: Client, scenario: scenarios.Scenario, options: Options) -> N
         client.command(SetGroup(name=name, share=shares.get(name)))
     if scenario.yield_after_s is not None:
         client.command(Limit(yield_after_s=scenario.yield_after_s / options.time_scale))
+    if scenario.keep_for != "all":
+        client.command(Limit(keep_for=scenario.keep_for))

@@ -65,7 +65,9 @@ class Tracer:
                 "file",
                 "copy",
                 at_s=pl.coalesce("at_s", "end_s"),
-                reason=pl.when(reason="released").then("reason").otherwise(pl.lit("lost")),
+                reason=pl.when(col("reason").is_in(["released", "evicted"]))
+                .then("reason")
+                .otherwise(pl.lit("lost")),
             )
         )
         return reads.drop("delivered").sort("start_s"), removals

@@ -25,7 +25,7 @@ Mount = tuple[int, str, float, float]  # drive, cartridge, start and end
 _Columns = list[npt.NDArray[Any]]
 
 _FATE_NUMBER = {fate: number for number, fate in enumerate(FATES)}
-_REASONS: tuple[Reason, ...] = ("released", "lost")
+_REASONS: tuple[Reason, ...] = ("released", "lost", "evicted")
 _READ = struct.Struct("=qqddq")  # drive, file, start, end, copy
 _REMOVAL = struct.Struct("=qdqq")  # file, time, reason, copy
 _ATTEMPT = struct.Struct("=qqqddqd")  # campaign, task, pool, start, end, fate, when it was heard
@@ -109,7 +109,7 @@ class Recorder(Observer):
 
     def removed(self, copy: Copy, now: float, reason: Reason) -> None:
         self._buffer_bytes -= copy.size
-        self._removals += _REMOVAL.pack(copy.file, now, reason == "lost", copy.copy)
+        self._removals += _REMOVAL.pack(copy.file, now, _REASONS.index(reason), copy.copy)
 
     def settled(self, run: Run, fate: Fate, now: float) -> None:
         script = run.script
@@ -151,8 +151,8 @@ class Recorder(Observer):
         drive, file, start_s, end_s, copy = reads
         times = {"start_s": start_s, "end_s": end_s}
         trace.add("reads", {"drive": drive, "file": names.array(file), "copy": copy} | times)
-        file, at_s, lost, copy = removals
-        reasons = pa.array(_REASONS).take(lost)
+        file, at_s, reason, copy = removals
+        reasons = pa.array(_REASONS).take(reason)
         trace.add(
             "removals", {"file": names.array(file), "at_s": at_s, "reason": reasons, "copy": copy}
         )

@@ -21,7 +21,7 @@ from carousel.inputs.document import Document, Keys
 from carousel.inputs.lookup import ABSENT, Index
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.inputs.source import Source
-from carousel.protocol.commands import CampaignSpec, Count, Name, Priority, Seconds, Strict
+from carousel.protocol.commands import CampaignSpec, Count, KeepFor, Name, Priority, Seconds, Strict
 from carousel.protocol.drive_kinds import DRIVE_KINDS
 from carousel.protocol.tape import MAIN, MAX_LIBRARIES, Timing
 from carousel.tape.machine import timing_of
@@ -83,6 +83,7 @@ class Library(Machine, frozen=True, kw_only=True):
 class Buffer(Strict, frozen=True, kw_only=True):
     cap_bytes: Count
     yield_after_s: Time | None = None
+    keep_for: KeepFor = "all"
 
 
 class Pool(Strict, frozen=True, kw_only=True):
@@ -98,6 +99,7 @@ class Campaign(Strict, frozen=True, kw_only=True):
     pools: list[str] = []  # none: every pool
     priority: Priority = 0
     may_step_aside: bool = False
+    keep_for: KeepFor = "all"
     deadline_s: Time | None = None
     group: Name | None = None
 
@@ -150,6 +152,7 @@ class Scenario:
     events: list[Event]
     groups: Sequence[Group] = ()
     yield_after_s: float | None = None
+    keep_for: KeepFor = "all"
     others: Mapping[str, Machine] = field(default_factory=dict)  # the further libraries
 
     @property
@@ -204,6 +207,7 @@ def load(folder: Path) -> Scenario:
         spec.event,
         spec.group,
         yield_after_s=spec.buffer.yield_after_s,
+        keep_for=spec.buffer.keep_for,
         others=spec.libraries,
     )
 
@@ -342,6 +346,7 @@ def spec_of(campaign: Campaign) -> CampaignSpec:
         pools=campaign.pools,
         priority=campaign.priority,
         may_step_aside=campaign.may_step_aside,
+        keep_for=campaign.keep_for,
         deadline=campaign.deadline_s,
         group=campaign.group,
     )

@@ -7,7 +7,7 @@ from carousel.core.interface import Peer
 from carousel.protocol.base import Message
 from carousel.protocol.worker import Report
 
-Reason = Literal["released", "lost"]
+Reason = Literal["released", "lost", "evicted"]
 Fate = Literal["committed", "failed", "lost", "duplicate"]
 FATES: tuple[Fate, ...] = ("committed", "failed", "lost", "duplicate")
 

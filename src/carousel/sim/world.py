@@ -117,6 +117,8 @@ def simulate(
             engine.context.record(r.GroupSet(0.0, group.name, group.share))
         if scenario.yield_after_s is not None:
             engine.context.record(r.YieldAfter(0.0, scenario.yield_after_s))
+        if scenario.keep_for == "started":
+            engine.context.record(r.KeptFor(0.0, started_only=True))
         world = _World(nodes, engine, recorder, plays, tick_s or _tick_s(scenario, plays))
         return world.run()
 

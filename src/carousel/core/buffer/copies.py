@@ -55,9 +55,11 @@ class Verdict(IntEnum):
     RELEASED = auto()  # no task claims its file
     LOST = auto()  # it is a spare, is out of date, or leaves the buffer no way to finish
     SPARE = auto()  # as LOST is sent, if another copy of the same bytes counts
+    EVICTED = auto()  # all campaigns that claim its file have chosen to do without
     ABANDONED = auto()  # its read was given up, so the node keeps it if it has come whole after all
 
 
+_REASONS: dict[Verdict, storage.Reason] = {Verdict.RELEASED: "released", Verdict.EVICTED: "evicted"}
 _RELEASED = Verdict.RELEASED  # the usual one, which is quicker to reach here
 
 
@@ -79,7 +81,7 @@ class Buffer(Room):
         self._unplanned: list[Ints | list[int]] = []  # files that came to count with no `reserve`
         self._found: list[Ints] = []  # files that may have become servable, with no object to tell
         self._deletes_due = False
-        self._evicted: set[int] = set()  # in this step
+        self._evicted: dict[int, Verdict] = {}  # by copy, in this step
         self._spares: dict[int, Copy] = {}  # their deletes have been sent, and have no answer
         self._node_went = False  # since those were last looked at
         self._surplus_in_doubt = False  # a copy has failed, so one of those may be needed
@@ -509,9 +511,9 @@ class Buffer(Room):
             self.lost.append(copy)
             self._surplus_in_doubt = True
 
-    def evict(self, copy: Copy) -> None:
+    def evict(self, copy: Copy, verdict: Verdict = Verdict.LOST) -> None:
         """Give up a copy that is in the way, or unsound. The finding holds for this step only."""
-        self._evicted.add(copy.id)
+        self._evicted[copy.id] = verdict
         self.give_up(copy)
 
     def give_up_outdated(self) -> None:
@@ -651,9 +653,9 @@ class Buffer(Room):
             return Verdict.ABANDONED
         if 0 <= file < len(self.servable_at) and not self._files.claims_at[file]:
             return _RELEASED
-        if not self._is_valid(copy) or self._serves(file) or copy.id in self._evicted:
+        if not self._is_valid(copy) or self._serves(file):
             return Verdict.LOST
-        return Verdict.KEEP
+        return self._evicted.get(copy.id, Verdict.KEEP)
 
     def _serves(self, file: int) -> bool:
         """Whether the file is staged on a node that is up."""
@@ -708,7 +710,7 @@ class Buffer(Room):
         for first in range(0, len(numbers), MAX_DELETES_PER_MESSAGE):
             order = storage.Delete(
                 numbers[first : first + MAX_DELETES_PER_MESSAGE],
-                "released" if verdict is Verdict.RELEASED else "lost",
+                _REASONS.get(verdict, "lost"),
                 unless_whole=verdict is Verdict.ABANDONED,
                 spare=verdict is Verdict.SPARE,
             )

@@ -308,6 +308,12 @@ class Controls:
             what += f", and give up claims that hold others up for {duration(after_s)}"
         elif limit.yield_after_s:
             what += ", and keep their claims unless their group or their file says otherwise"
+        all_lend = limit.keep_for == "started" if limit.keep_for else site.groups.all_lend
+        if all_lend != site.groups.all_lend:
+            records.append(r.KeptFor(now, all_lend))
+        if all_lend or limit.keep_for:
+            tasks = "started tasks" if all_lend else "all tasks, unless their campaign lets it go"
+            what += f"; a file that was read for a request is kept for {tasks}"
         return _Change(what, records)
 
     def _hold(self, hold: c.HoldCartridge) -> _Change:

@@ -7,7 +7,7 @@ import msgspec
 from carousel.core.catalog import records as r
 from carousel.errors import BadInput
 
-GroupRecord = r.GroupSet | r.GroupRemoved | r.YieldAfter | r.HeldUp
+GroupRecord = r.GroupSet | r.GroupRemoved | r.YieldAfter | r.KeptFor | r.HeldUp
 
 
 class RoomLeft(NamedTuple):
@@ -21,6 +21,7 @@ class RoomLeft(NamedTuple):
 class Groups(msgspec.Struct):
     by_name: dict[str, r.GroupSet] = {}
     yield_after_s: float | None = None  # for the whole site
+    all_lend: bool = False  # as in the latest KeptFor
     held_up_s: dict[int, float] = {}  # as in the latest HeldUp
 
     @property
@@ -47,6 +48,8 @@ class Groups(msgspec.Struct):
             self.by_name[record.name] = record
         elif isinstance(record, r.YieldAfter):
             self.yield_after_s = record.seconds
+        elif isinstance(record, r.KeptFor):
+            self.all_lend = record.started_only
         elif isinstance(record, r.HeldUp):
             self.held_up_s = record.seconds
         else:

@@ -219,6 +219,10 @@ class Catalog:
         by_operators = self.site.groups.patience_s(self.group_of(campaign))
         return 0 if campaign.spec.may_step_aside else by_operators
 
+    def lends(self, campaign: Campaign) -> bool:
+        """Return whether a request's files are kept only for the campaign's started tasks."""
+        return self.site.groups.all_lend or campaign.spec.keep_for == "started"
+
     def step_supplied_by(self, name: str) -> Campaign | None:
         """The step with shared files, if any, whose supplier has this name."""
         number = self.campaign_ids.get(name.removesuffix(SUPPLIER_SUFFIX))

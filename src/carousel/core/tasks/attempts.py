@@ -33,7 +33,8 @@ MAX_GROWTHS = 20
 QUICK_FAILURE_S = 60  # a host that lacks something fails so soon, and another try costs little
 PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
 NOT_STARTED = -math.inf
-MENDS_NOTHING = ("max_running", "keep_logs", "intermediate", "discard_unread")  # of the settings
+# A change to one of these settings cannot mend a failure.
+MENDS_NOTHING = ("max_running", "keep_logs", "intermediate", "discard_unread", "keep_for")
 
 Parties = tuple[Party, Party]  # a group, and an owner in it
 

@@ -466,6 +466,16 @@ class TaskQueues:
             self.settle(queue)
             self.upset(queue)
 
+    def unlist(self, queue: TaskQueue, tasks: Ints) -> None:
+        """These tasks lose an input. Those that are ready wait for tape again."""
+        queue.missing.clear()
+        if queue.place[tasks].any():
+            leaving = np.zeros(len(queue.place), np.uint8)
+            leaving[tasks] = 1
+            queue.drop_closed(leaving)
+            self.settle(queue)
+            self.upset(queue)
+
     def upset(self, queue: TaskQueue | None = None) -> None:
         """What the campaigns pin, or whether they can run, has changed by an unknown amount. The
         sweep's budgets need not hear of it if that is only one request.

@@ -36,6 +36,12 @@ class YieldAfter(Record):
     seconds: float | None
 
 
+class KeptFor(Record):
+    """An operator has decided for which tasks, of any campaign, a request's files are kept."""
+
+    started_only: bool
+
+
 class HeldUp(Record):
     """These campaigns, and no others, have held others up for so long, by the leaders' count."""
 
@@ -75,6 +81,7 @@ AnySchedulingRecord = (
     | OrdersProven
     | LaterSweep
     | YieldAfter
+    | KeptFor
     | HeldUp
     | Yielded
     | CampaignHeld

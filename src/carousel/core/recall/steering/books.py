@@ -468,5 +468,4 @@ class Books:
 
 
 def _marked(need: Need, tasks: Ints, mark: int) -> Ints:
-    tasks = tasks[tasks < len(need.marks)]
-    return np.asarray(tasks[need.marks[tasks] == mark])
+    return np.asarray(tasks[need.marks_of(tasks) == mark])

@@ -151,6 +151,12 @@ class Need:
     nap_s: float = 0
     wake_at: float = math.inf
 
+    def marks_of(self, tasks: Ints) -> NDArray[np.uint8]:
+        """Return the marks of these tasks. A task that has no mark gets OUT."""
+        marks, known = np.full(len(tasks), OUT, np.uint8), tasks < len(self.marks)
+        marks[known] = self.marks[tasks[known]]
+        return marks
+
     @property
     def opened_bytes(self) -> float:
         return self.unready_bytes + self.backlog_bytes + self.working_bytes

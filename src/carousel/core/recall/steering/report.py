@@ -1,8 +1,9 @@
 """Answers the questions of `status`, `why` and the alarms. Nothing here changes a decision."""
 
 import math
+import shlex
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from itertools import islice
 
 import numpy as np
@@ -138,7 +139,8 @@ class SteeringReport:
         if other is not need:
             cause = Cause.SHARER if refusal.cause is Cause.ROOM else refusal.cause
             self._rank()  # while others free room, the files that the two share may come to fit
-            return [Obstacle(cause, [other.queue], total=self._is_quiet)]
+            offers = self._offers(need, [other])
+            return [Obstacle(cause, [other.queue], total=self._is_quiet, commands=offers)]
         if self._room.is_laden(need):
             kin = (it.queue for it in self._room.standing_kin(need))
             return [Obstacle(Cause.SHARED_LIMIT, list(islice(kin, MAX_NAMED)), not queue.at_work)]
@@ -162,6 +164,12 @@ class SteeringReport:
             ]
         holders = [it for it in self._holders[: MAX_NAMED + 1] if it is not queue]
         return [Obstacle(Cause.ROOM, holders[:MAX_NAMED])]
+
+    def _offers(self, need: Need, keepers: Iterable[Need]) -> list[str]:
+        """Return the commands that would let a request's files go, once it has read them."""
+        campaigns = [it.queue.campaign for it in keepers if need.is_request]
+        keeping = [it.name for it in campaigns if not self._context.catalog.lends(it)]
+        return [f"carousel amend {shlex.quote(name)} --keep-for started" for name in keeping]
 
     def _rivals(self, need: Need) -> list[Obstacle]:
         turns = [it.turn for it in self._steering.visitors.mounts.values() if it.turn]

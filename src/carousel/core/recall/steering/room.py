@@ -330,6 +330,8 @@ class Room:
         """Return whether all that one campaign could ever leave on disk for the other has room."""
         if need is other:
             return False
+        if need.is_request and self._context.catalog.lends(other.queue.campaign):
+            return True
         cap, pinned = self._scale.cap_bytes, self._books.pinned_bytes
         left, ceiling = min(self.shared_bytes(need), self.shared_bytes(other)), FITS
         if need.is_request and not need.queue.stalled:

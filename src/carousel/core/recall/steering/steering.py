@@ -22,6 +22,7 @@ from carousel.core.recall.retries import Retries
 from carousel.core.recall.steering.balance import Balance
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.drives import Drives
+from carousel.core.recall.steering.evictions import Evictions
 from carousel.core.recall.steering.line import Line, draw, first_of
 from carousel.core.recall.steering.needs import OPEN, WAITING, Need
 from carousel.core.recall.steering.orders import Orders
@@ -68,6 +69,7 @@ class Steering(Guarded):
             context, (queues, media), (books, room, turns, routes, shares, balance)
         )
         self._relief = Relief(context, media, books, room, scale)
+        self._evictions = Evictions(context, (buffer, queues), (books, room), self)
         self._scouts = Scouts(self._files, books, room, scale)
         self._retries = Retries(context, buffer, visits, media)
         books.wants_a_drive = self._wants_a_drive
@@ -426,6 +428,7 @@ class Steering(Guarded):
         asked_s = self._shares.need_s() - sum([need.need_s for need in room.productions])
         self.turns.unread_bytes = unread_bytes + asked_s * scale.bytes_per_s * scale.drives / 2
         room.tick()
+        self._evictions.tick()
         self._drop_stalled_debts()
         self._relief.tick()
         self.share_slots()

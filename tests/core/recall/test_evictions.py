@@ -1,0 +1,91 @@
+"""`keep_for = "started"`: a campaign lets the files of requests go, until its tasks need them."""
+
+import pytest
+
+from carousel.protocol.commands import Amend, Limit, SettingsChange
+from tests.support.scheduler import Site, each, groups, tidy
+
+FILES, ASKED = 400, range(200, 320)
+POOLS = {"grid": (3, 4), "slow": (1, 1)}
+LISTS = pytest.mark.parametrize(
+    "tasks", [each(range(FILES)), groups(range(FILES), 2)], ids=["1", "2"]
+)
+
+
+@pytest.fixture(autouse=True)
+def steering(monkeypatch):
+    monkeypatch.setenv("CAROUSEL_STEERING", "1")
+
+
+def beside_a_stalled_production(tasks, **spec):
+    """Twelve requests, one after another, read twice the cap of the production's files."""
+    site = Site(tidy(FILES), pools=POOLS)
+    site.set_pool("slow", up=False)
+    site.submit("production", tasks, pools=["slow"], **spec)
+    site.wait(600)
+    return site
+
+
+def ask(site):
+    """Return the first request that is not served within two hours, if any."""
+    for first in ASKED[::10]:
+        site.submit(name := f"request{first}", each(range(first, first + 10)), pools=["grid"])
+        site.wait(7_200)
+        if site.catalog.campaign(name).unfinished:
+            return name
+    return None
+
+
+@LISTS
+def test_without_the_choice_nothing_is_read_twice_and_why_offers_the_choice(tasks):
+    site = beside_a_stalled_production(tasks)
+    waiting = ask(site)
+    assert "carousel amend production --keep-for started" in site.status(waiting).why.commands
+    site.set_pool("slow", up=True)
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
+@LISTS
+def test_with_the_choice_every_request_is_served_and_only_their_files_are_read_again(tasks):
+    site = beside_a_stalled_production(tasks, keep_for="started")
+    assert ask(site) is None
+    site.set_pool("slow", up=True)
+    site.finish()
+    again = {file for file, count in site.reads.items() if count > 1}
+    assert again
+    assert again <= set(ASKED)
+    assert max(site.reads.values()) == 2
+
+
+@pytest.mark.parametrize(
+    "choice",
+    [
+        Amend(campaign="production", settings=SettingsChange(keep_for="started")),
+        Limit(keep_for="started"),
+    ],
+    ids=["owner", "operator"],
+)
+def test_a_later_choice_frees_a_waiting_request(choice):
+    site = beside_a_stalled_production(each(range(FILES)))
+    waiting = ask(site)
+    site.command(choice)
+    site.until(lambda: not site.catalog.campaign(waiting).unfinished, within_s=1_800)
+
+
+def test_the_operators_choice_outlives_the_leader():
+    site = beside_a_stalled_production(each(range(FILES)))
+    site.command(Limit(keep_for="started"))
+    site.fail_over()
+    assert ask(site) is None
+
+
+def test_a_file_stays_for_a_second_reader_that_has_not_chosen():
+    site = beside_a_stalled_production(each(range(FILES)), keep_for="started")
+    site.submit("keeper", each([*range(100), *ASKED[::10]]), pools=["slow"])
+    site.wait(600)
+    ask(site)
+    site.set_pool("slow", up=True)
+    site.finish()
+    assert max(site.reads.values()) == 2
+    assert {site.reads[file] for file in ASKED[::10]} == {1}
