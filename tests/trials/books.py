@@ -99,9 +99,11 @@ class Books:
     def recorded_as_gone(self, copy: int) -> bool:
         return copy < self._census[0] and copy not in self._census[1:]
 
-    def promised_to(self, file: int) -> str | None:
+    def promised_to(self, file: int, *, is_evicted: bool = False) -> str | None:
         """A task that promise 1 says the file must be kept for."""
         for account in self.accounts:
+            if is_evicted and account.declared.spec.keep_for == "started":
+                continue
             for task in account.claimants(file) if account.settled else ():
                 if task not in account.reopened:
                     return f"task {task} of {account.declared.spec.name}"

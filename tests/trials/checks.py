@@ -112,7 +112,8 @@ class Checker(Observer):
             return
         if reason == "lost" and copy.copy in self._spares:
             return
-        task = books.promised_to(copy.file)
+        task = books.promised_to(copy.file, is_evicted=reason == "evicted")
+        self.seen["evictions"] += reason == "evicted"
         was_gone = stay.returned and books.recorded_as_gone(copy.copy)
         was_gone |= copy.copy < books.floors[name]
         if task and reason == "lost" and was_gone and books.joined(copy.file):

@@ -1,0 +1,28 @@
+# `keep_for = "started"` in the product
+
+[The model](one-scheduler-room.md#the-choice) showed what the choice gains. This entry says how the product evicts, and where it differs from the model.
+
+## What decides that a file may go
+
+The model keeps a count of open readers for each file, and evicts at once. The product looks once in each tick, over the files that were booked for requests.
+In a tick the drives read about 1% of the cap, so nothing is lost, and no commit pays for the feature.
+
+The scheduler's books are hints, and can lag behind the catalog: a campaign has claims before it has been indexed. So the books do not decide.
+The product counts the readers that can do without a file, and evicts the file only if that count equals the catalog's count of claims. Any claim that the books lack keeps the file.
+
+A task can do without if its campaign has chosen so, it has had no attempt under this leader that still runs or waits for a retry, and it will not start soon.
+That means that it is an unopened task with several inputs, or that its campaign is backed up.
+
+| | the model | the product | why |
+| --- | --- | --- | --- |
+| a backed-up campaign's task whose inputs a request has read | is left unopened | opens, and is closed again by the eviction | A task with one input has no mark: it is ready as soon as its file is staged |
+| the proof against gridlock | gets the room back at once | gets it back when the node has answered | A delete can be lost with its leader, and the copy then stays |
+| how much is kept | a 16th of the cap, or the free room | also no more than the proof's headroom | Otherwise spare files could use up the room that requests may take out of turn |
+
+## A limit
+
+Which files were read for requests is not recorded. A new leader evicts none of the files that it finds. That is safe, and leaves at most a 16th of the cap, and the requests' files then in use, for the campaigns to work off.
+
+## Tests
+
+`tests/trials/test_evictions.py` lets most campaigns choose, under all faults. Its checker allows an eviction only if every campaign that claims the file has chosen. Of 60 seeds, 24 evicted, and all passed.
