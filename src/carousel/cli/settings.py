@@ -38,7 +38,7 @@ FilesPerTask = Annotated[int | None, _option("A step may cut its groups to this 
 BytesPerTask = Annotated[Text, _option("Likewise.", "SIZE")]
 OptionalFiles = Annotated[
     list[str] | None,
-    _option("A step's, that need not match.", "PATTERN", "--optional-files", "--drop-pattern"),
+    _option("A step's, that need not match.", "PATTERN", "--optional-files"),
 ]
 FinalCodes = Annotated[Text, _option("They hold a task at once; or `none`.", "N,N")]
 TemporaryCodes = Annotated[Text, _option("They use no retry; or `none`.", "N,N")]

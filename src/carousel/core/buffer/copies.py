@@ -7,7 +7,6 @@ happening to it, and whatever concerns millions is done with arrays, or a portio
 
 from collections import Counter, defaultdict
 from collections.abc import Container
-from enum import IntEnum, auto
 
 import numpy as np
 
@@ -34,6 +33,7 @@ from carousel.core.buffer.validity import (
     is_valid,
     look_up,
 )
+from carousel.core.buffer.verdicts import Verdict, delete_orders
 from carousel.core.catalog.bulk import extended
 from carousel.core.context import Context
 from carousel.core.interface import Peer
@@ -44,22 +44,9 @@ from carousel.protocol.listing import NO_ROWS, Rows, among, bytes_of, without
 from carousel.protocol.room import CopiesSynced, SyncCopies, TakeCopy
 
 SHARED_CLAIMS = 8  # a file with so many tasks still to read it is worth a worker's cache
-MAX_DELETES_PER_MESSAGE = 20_000
 _UNAWAITED = DELETING, MOVING  # no task waits for such a copy to come
 
 
-class Verdict(IntEnum):
-    """On a copy that was marked for deletion."""
-
-    KEEP = auto()
-    RELEASED = auto()  # no task claims its file
-    LOST = auto()  # it is a spare, is out of date, or leaves the buffer no way to finish
-    SPARE = auto()  # as LOST is sent, if another copy of the same bytes counts
-    EVICTED = auto()  # all campaigns that claim its file have chosen to do without
-    ABANDONED = auto()  # its read was given up, so the node keeps it if it has come whole after all
-
-
-_REASONS: dict[Verdict, storage.Reason] = {Verdict.RELEASED: "released", Verdict.EVICTED: "evicted"}
 _RELEASED = Verdict.RELEASED  # the usual one, which is quicker to reach here
 
 
@@ -707,13 +694,7 @@ class Buffer(Room):
             self._context.send(peer, SyncCopies(its))
 
     def _send(self, peer: Peer, numbers: list[int], verdict: Verdict) -> None:
-        for first in range(0, len(numbers), MAX_DELETES_PER_MESSAGE):
-            order = storage.Delete(
-                numbers[first : first + MAX_DELETES_PER_MESSAGE],
-                _REASONS.get(verdict, "lost"),
-                unless_whole=verdict is Verdict.ABANDONED,
-                spare=verdict is Verdict.SPARE,
-            )
+        for order in delete_orders(numbers, verdict):
             self._context.send(peer, order)
 
     def _resume(self, store: Store, whole: Rows) -> list[Copy]:

@@ -6,8 +6,9 @@ A campaign with `keep_for = "started"` stops no request. A file that a request h
 
 import numpy as np
 
-from carousel.core.buffer.copies import Buffer, Verdict
+from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import Copy
+from carousel.core.buffer.verdicts import Verdict
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.recall.guarded import Guarded
