@@ -92,14 +92,18 @@ def written_over(path: Path, size_bytes: int) -> FileIO:
     return file
 
 
-def copy_over(source: Path, path: Path) -> None:
+def copy_over(source: Path, path: Path) -> tuple[int, int]:
+    """Return the copy's size and adler32. Each piece is read back while it is in a cache."""
     with FileIO(source) as old, written_over(path, size := os.fstat(old.fileno()).st_size) as new:
-        runway, at = pages.Runway(new.fileno(), size), 0
+        runway, checksum, at = pages.Runway(new.fileno(), size), Adler32(), 0
+        space = memoryview(bytearray(min(size, CACHED_BYTES)))
         while at < size:
-            runway.reach(at + CHUNK_BYTES)
-            if not (count := os.sendfile(new.fileno(), old.fileno(), at, CHUNK_BYTES)):
+            runway.reach(at + CACHED_BYTES)
+            if not (count := os.sendfile(new.fileno(), old.fileno(), at, CACHED_BYTES)):
                 raise OSError(f"{source} has shrunk")
+            checksum.update(space[: os.preadv(new.fileno(), [space[:count]], at)])
             at += count
+    return at, checksum.value
 
 
 class Digest(Protocol):
@@ -124,6 +128,10 @@ class FileSink:
 
     def will_write(self, most_bytes: int) -> None:
         self._runway.reach(self._written_bytes + most_bytes)
+
+    def address(self, size_bytes: int) -> int:
+        """After `will_write`, return where in memory the bytes can be put instead, or 0."""
+        return self._runway.address(self._written_bytes, size_bytes)
 
     def wrote(self, size_bytes: int) -> None:
         self._written_bytes += size_bytes

@@ -11,6 +11,7 @@ import pytest
 
 from carousel import pages, streams
 from carousel.errors import Corrupt, Unavailable
+from carousel.net import line
 from tests.support.sites import make_site
 from tests.support.storage import flip, input_of, read_of, rig_of
 
@@ -38,8 +39,23 @@ async def test_nothing_is_left_of_the_file_that_an_input_is_written_over(rig, me
     for path in (memory / "input", memory / "copy"):
         path.write_bytes(b"\xff" * old_bytes)
     assert await rig.worker.fetch_to(input_of(1, DATA), memory / "input") == zlib.adler32(DATA)
-    streams.copy_over(memory / "input", memory / "copy")
+    assert streams.copy_over(memory / "input", memory / "copy") == (len(DATA), zlib.adler32(DATA))
     assert (memory / "input").read_bytes() == (memory / "copy").read_bytes() == DATA
+
+
+@pytest.mark.parametrize("old_bytes", [0, 3 * PAGE + 1, 9 * PAGE])
+async def test_an_input_is_put_straight_into_pages_that_are_unmapped_afterwards(
+    rig, memory, monkeypatch, old_bytes
+):
+    given, address = [], pages.Runway.address
+    monkeypatch.setattr("carousel.storage.ranges.LEAST_RANGE_BYTES", len(DATA))
+    monkeypatch.setattr(line, "SLICE_BYTES", PAGE)
+    monkeypatch.setattr(pages.Runway, "address", lambda *a: given.append(address(*a)) or given[-1])
+    (memory / "input").write_bytes(b"\xff" * old_bytes)
+    await rig.worker.fetch_to(input_of(1, DATA), memory / "input")
+    assert (memory / "input").read_bytes() == DATA
+    assert str(memory) not in Path("/proc/self/maps").read_text()
+    assert any(given) or not old_bytes  # new pages take a kernel that makes large ones
 
 
 async def test_a_bad_byte_in_one_range_condemns_the_copy(rig, memory):

@@ -2,14 +2,19 @@
 
 import hashlib
 import socket
+import tempfile
 from multiprocessing.connection import wait
 
 import pytest
 from msgspec.structs import replace
 
 from carousel.protocol.storage import Directory
+from carousel.protocol.worker import Assign
+from tests.support.payloads import attempt
 from tests.support.pilot import CONTENT
 from tests.support.sites import until
+from tests.support.sources import Tape
+from tests.support.storage import input_of, read_of
 
 SILENT = {"silent": True, "writable": False, "accepting": False}
 
@@ -45,3 +50,25 @@ async def test_an_output_on_its_way_to_a_node_that_falls_silent_goes_elsewhere(p
         await until(lambda: pilot.told("results"), 15)
         (result,) = await whole_results(pilot, 1, len(CONTENT))
     assert last.name not in {receipt.node for receipt in result.receipts}
+
+
+@pytest.fixture
+def memory():
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
+        yield name
+
+
+class TestScratchInMemory:
+    @pytest.fixture
+    def flags(self, memory):
+        return ["--scratch", memory]
+
+    async def test_writing_a_large_input_adds_nothing_to_the_tasks_peak_memory(self, site, pilot):
+        data = CONTENT * 300
+        async with Tape(site, "node") as tape:
+            await tape.deliver(read_of(2, data), data)
+        pilot.assign("head", "-c1", "{input}", ">", "x")
+        await whole_results(pilot, 1, 1)
+        pilot.send(Assign([attempt(2, replace(input_of(2, data), path="/raw/b"))]))
+        small, large = await whole_results(pilot, 2, 1)
+        assert large.peak_kib < small.peak_kib + 16_000

@@ -21,15 +21,20 @@
 #include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
 
 enum { SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME,
-       SEND_BODY, FILL_BODY };
+       SEND_BODY, FILL_BODY, TAKE_PAGES };
 /* Troubles. A positive one is a file's errno. */
 enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5, FORGED = -6 };
-enum { VERSION = 6, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+enum { VERSION = 7, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
 /* So many bytes of TLS records are read at once, in a stream that is longer than the least. */
 enum { GATHERED_BYTES = 1 << 17, LEAST_GATHERED_BYTES = 1 << 17, MOST_RECORD_BYTES = 19 << 10 };
 enum { SPACE_BYTES = CACHED_BYTES + GATHERED_BYTES };
+/* Where a piece costs at most one cheap call, a small one leaves more of the cache to the socket. */
+enum { SMALL_PIECE_BYTES = 1 << 16 };
 /* A frame of the open data channel has CACHED_BYTES, but for the last of a body, and then a tag. */
 enum { TAG_BYTES = 16 };
 enum { SSL_WANT_READ = 2, SSL_WANT_WRITE = 3 };
@@ -72,6 +77,7 @@ typedef struct Runner {
     struct Runner *next_idle;
     sem_t called;
     char *space;
+    char *pages; /* if not NULL, what is appended is put in this mapping of the file */
     int report_to, socket, ticks, step_count, file, owns_file, is_gathering;
     void *tls;
     Tagging *tagging; /* if bodies go by the open data channel */
@@ -253,7 +259,7 @@ static int send_file(Runner *r, Step *step) {
     while (at < end && !trouble) {
         /* After trouble in the quick way, the plain one tells if it is the file's or the line's. */
         if (!r->tls && sendfile(r->socket, r->file, &at, end - at) > 0) continue;
-        int count = pread(r->file, r->space, least(end - at, CACHED_BYTES), at);
+        int count = pread(r->file, r->space, least(end - at, SMALL_PIECE_BYTES), at);
         if (count <= 0) trouble = count ? errno : MISMATCH;
         else trouble = move_all(r, 1, r->space, count);
         at += trouble ? 0 : count;
@@ -263,7 +269,20 @@ static int send_file(Runner *r, Step *step) {
     return trouble;
 }
 
+/* Ordinary stores would first read each line of the target from memory, and then crowd the cache. */
+static void copy_past_cache(char *to, const char *from, int64_t size) {
+    int64_t at = least(-(uintptr_t)to % 64, size);
+    memcpy(to, from, at);
+#ifdef __SSE2__
+    for (; at + 16 <= size; at += 16)
+        _mm_stream_si128((__m128i *)(to + at), _mm_loadu_si128((const __m128i *)(from + at)));
+    _mm_sfence();
+#endif
+    memcpy(to + at, from + at, size - at);
+}
+
 static int append(Runner *r, const char *data, int64_t size) {
+    if (r->pages) return copy_past_cache(r->pages, data, size), r->pages += size, 0;
     for (ssize_t count; size; data += count, size -= count)
         if ((count = write(r->file, data, size)) < 0) return errno;
     return 0;
@@ -279,7 +298,7 @@ static int drop(Runner *r, const char *data, int64_t size) { return 0; }
 static int pour(Runner *r, int64_t size, int (*sink)(Runner *, const char *, int64_t)) {
     int trouble = 0;
     while (size > 0 && !trouble) {
-        int64_t count = least(size, CACHED_BYTES);
+        int64_t count = least(size, r->pages && !r->tagging ? SMALL_PIECE_BYTES : CACHED_BYTES);
         if (r->tagging) trouble = receive_frame(r, (int)count), size -= count;
         else trouble = receive(r, r->space, count, &size);
         if (!trouble) trouble = sink(r, r->space, count);
@@ -315,6 +334,9 @@ static int take_step(Runner *r, Step *step) {
     case SEND_BODY:
     case FILL_BODY:
         return move_frames(r, step->kind == SEND_BODY, step->data, step->length);
+    case TAKE_PAGES:
+        r->pages = (char *)(uintptr_t)step->number;
+        return 0;
     case FRAME:
         return read_frame(r, step);
     case OPEN:
@@ -413,7 +435,7 @@ static int brief(Runner *r, PyObject *line, PyObject *rows) {
         return PyErr_SetString(PyExc_ValueError, "an errand has too many steps"), 0;
     for (int n = 0; n < r->step_count; n++)
         if (!parse_step(PyTuple_GetItem(rows, n), &r->steps[n])) return 0;
-    r->tls = (void *)(uintptr_t)tls, r->file = -1, r->owns_file = r->is_gathering = 0;
+    r->tls = (void *)(uintptr_t)tls, r->pages = NULL, r->file = -1, r->owns_file = r->is_gathering = 0;
     r->tagging = (Tagging *)(uintptr_t)tagging, r->outcome = (Outcome){0};
     return r->step_count >= 0;
 }

@@ -355,7 +355,11 @@ class Line:
         self._doze(size := size - size % CACHED_BYTES if end_bytes else size)  # whole frames
         sink.will_write(size)
         pour = steps.pour(b"", size, sink.digest.value)
-        _, sink.digest.value = self._take(steps.take_file(sink.file.fileno()), pour)
+        if address := sink.address(size):
+            _, sink.digest.value = self._take((steps.TAKE_PAGES, b"", 0, address), pour)
+            sink.file.seek(size, io.SEEK_CUR)
+        else:
+            _, sink.digest.value = self._take(steps.take_file(sink.file.fileno()), pour)
         self.moved_bytes += size
         sink.wrote(size)
         return True

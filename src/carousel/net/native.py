@@ -7,7 +7,7 @@ from typing import Any
 from cryptography.hazmat.bindings._rust import _openssl
 from zlib_ng import zlib_ng
 
-VERSION = 6  # of _errands.c. A build of another, left in a checkout, is not used
+VERSION = 7  # of _errands.c. A build of another, left in a checkout, is not used
 _TLS_FUNCTIONS = (
     *("SSL_read", "SSL_write", "SSL_get_error", "ERR_clear_error", "SSL_set_fd", "SSL_set_bio"),
     *("BIO_new_mem_buf", "BIO_set_mem_eof_return"),

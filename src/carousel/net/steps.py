@@ -10,7 +10,9 @@ from typing import NamedTuple
 from carousel.errors import BadInput, CarouselError, Corrupt
 
 SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME = range(12)
-SEND_BODY, FILL_BODY = range(12, 14)  # `Line` takes these itself, on the open data channel
+# Only `Line` takes these, and only natively. The first two move memory over the open data channel.
+# After the third, `pour` writes to a mapping of the file, at the address in the step's number.
+SEND_BODY, FILL_BODY, TAKE_PAGES = range(12, 15)
 HUNG_UP, STALLED, MISMATCH, BAD_PIECE, TOO_LONG, FORGED = range(-1, -7, -1)
 ANY_SIZE = -1
 # As the native module gives it: errand, size, steps done, trouble and adler32.

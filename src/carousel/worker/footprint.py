@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from carousel import pages
 from carousel.worker import proc
 
 FORKED_WITHOUT_EXEC = 0x40  # among a process's flags
@@ -92,3 +93,12 @@ def _may_be_vforked(pid: int) -> bool:
 def _sum_of(text: bytes, *keys: bytes) -> int:
     """Add up these lines of a file in /proc, which are in KiB."""
     return sum(int(text.partition(key)[2].partition(b"kB")[0] or 0) for key in keys) << 10
+
+
+def forget_own_peak(written_bytes: int) -> None:
+    """Call this after writing an input. A large file's pages may have been mapped for that, and the
+    kernel starts each command's peak at the peak of the process that has started the command.
+    """
+    if written_bytes >= pages.PAGE_BYTES:
+        with contextlib.suppress(OSError), open("/proc/self/clear_refs", "wb", 0) as file:
+            file.write(b"5")

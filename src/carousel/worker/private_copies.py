@@ -161,8 +161,7 @@ class PrivateCopies:
 
 def _copy(cached: Source, size_bytes: int, path: str) -> bool:
     with contextlib.suppress(OSError):
-        streams.copy_over(Path(cached.path), Path(path))
-        return _is_sound(path, size_bytes, cached.adler32)
+        return streams.copy_over(Path(cached.path), Path(path)) == (size_bytes, cached.adler32)
     return False
 
 

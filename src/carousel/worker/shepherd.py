@@ -27,7 +27,17 @@ from carousel.protocol.template import Invocation, Values
 from carousel.protocol.worker import Input, Payload
 from carousel.storage.survey import Survey
 from carousel.storage.wire import MAX_BATCH_BYTES, SMALL_BYTES
-from carousel.worker import endings, folder, fullness, heritage, hiding, orders, reaping, writeback
+from carousel.worker import (
+    endings,
+    folder,
+    footprint,
+    fullness,
+    heritage,
+    hiding,
+    orders,
+    reaping,
+    writeback,
+)
 from carousel.worker.binding import Binding
 from carousel.worker.flock import Flock
 from carousel.worker.function import Resident
@@ -264,8 +274,8 @@ class Shepherd:
                 return source.adler32
             # A copy rather than a link: a command may write to its inputs.
             with contextlib.suppress(OSError):
-                streams.copy_over(Path(source.path), Path(path))
-                copied = os.stat(path).st_size, streams.adler32_of(path)
+                copied = streams.copy_over(Path(source.path), Path(path))
+                footprint.forget_own_peak(wanted.size)
                 if copied == (wanted.size, source.adler32):
                     return source.adler32
         return None

@@ -17,6 +17,7 @@ from carousel.storage import batch_streams, ranges, wire
 from carousel.storage.call import KEEP_S, Call
 from carousel.storage.pipe import Pipe
 from carousel.storage.survey import Survey
+from carousel.worker import footprint
 from carousel.worker.orders import Target
 
 SIDE_BY_SIDE_BYTES = 4 << 20  # a larger output goes to its two nodes in a thread each
@@ -48,6 +49,7 @@ class Transfers:
                     came = list(threads.map(download, gets))
         except CarouselError:
             return None
+        footprint.forget_own_peak(wanted.size)
         reply, adler32 = ranges.joined(came)
         return adler32 if (reply.size, reply.adler32) == (wanted.size, adler32) else None
 
