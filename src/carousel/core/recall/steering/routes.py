@@ -122,7 +122,7 @@ class Routes:
         """Open a task at a stop, for a sweep. A quick campaign's short stop is opened whole."""
         turn, found, (files, tasks) = Turn(cartridge, need, is_sweep=True), None, stop
         turn.welcome.spills = spills
-        if self._turns.is_quick(need) and self._is_short(files):
+        if self._turns.is_quick(need) and self._is_errand(need, cartridge, files):
             turn.is_sweep = False
             self._books.look_up(distinct(files).tolist())
             for file, task in zip(files.tolist(), tasks.tolist(), strict=True):
@@ -149,9 +149,15 @@ class Routes:
             return None
         return self._room.try_open(need, task, need, turn.welcome)
 
-    def _is_short(self, files: Ints) -> bool:
-        """What is opened whole passes the limits on backlogs, so it must be little of the cap."""
+    def _is_errand(self, need: Need, cartridge: int, files: Ints) -> bool:
+        """Return whether the stop is short, and a sweep there would read for no production.
+
+        What is opened whole passes the limits on backlogs, so it must be little of the cap.
+        """
+        others = (it for it in self._room.productions if it is not need and cartridge in it.stops)
         if len(files) > MAX_OPENED_WHOLE:
+            return False
+        if not all(self._turns.passes_over(need, other) for other in others):
             return False
         scale = self._scale
         most_bytes = min(ERRAND * scale.toll_bytes, scale.cap_bytes / 4 / scale.drives)
@@ -176,7 +182,7 @@ class Routes:
             return None
         cartridge, is_front = chosen
         stop = self._turns.is_quick(need) and self._books.waiting_at(need, cartridge)
-        if stop and self._is_short(stop[0]):
+        if stop and self._is_errand(need, cartridge, stop[0]):
             self.begin(need, cartridge, stop)
         elif is_front and (start := self._first_front(need, cartridge)) is not None:
             return Turn(cartridge, need, is_sweep=True, start=start, wraps=True)
