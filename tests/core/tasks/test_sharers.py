@@ -32,7 +32,7 @@ def run(monkeypatch, are_large, mean_s):
 def test_few_files_go_to_a_second_worker_and_the_work_ends_no_later(monkeypatch, mean_s):
     apart, end_s = run(monkeypatch, False, mean_s)
     together, together_end_s = run(monkeypatch, True, mean_s)
-    assert together < 1.2 and apart > 1.35 and together_end_s < 1.03 * end_s
+    assert together < 1.2 and apart > together + 0.2 and together_end_s < 1.03 * end_s
 
 
 def test_sharing_the_inputs_of_an_urgent_campaign_gains_few_of_its_slots(monkeypatch):

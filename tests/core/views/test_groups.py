@@ -2,10 +2,10 @@
 
 import pytest
 
-from carousel.core.forecast.requests import tape_s
 from carousel.core.views.census import Census
 from carousel.protocol.commands import SetGroup
 from carousel.protocol.status import CampaignQuery
+from carousel.units import parse_duration
 from tests.support import views
 from tests.support.scheduler import Site, each, tidy
 
@@ -36,8 +36,8 @@ def test_each_group_has_the_sums_of_its_unfinished_campaigns(site):
 
 def test_a_request_is_told_when_its_files_should_be_staged(site):
     site.submit_as("ann", "pick", each([0, 39]), 1)
-    assert "its files should be staged in about" in site.status("pick").why.message
-    said_s = tape_s(scheduler := site.engine.scheduler, scheduler.queues.requests[0])
+    message = site.status("pick").why.message
+    said_s = parse_duration(message.partition("its files should be staged in about ")[2])
     site.finish()
     row = site.status("pick")
     assert said_s / 2 < row.finished_at - row.submitted_at < 2 * said_s

@@ -126,7 +126,7 @@ def test_held_tasks_raise_an_alarm_once_they_are_all_that_is_left():
 
 def test_a_stall_whose_cause_nothing_knows_raises_an_alarm_too(monkeypatch):
     site = under_way()
-    monkeypatch.setattr(site.engine.scheduler.admission, "advance", lambda: None)
+    monkeypatch.setattr(site.engine.scheduler, "_order_reads", lambda: None)
     site.wait(3_000)
     assert "reco has not advanced" in alarm_text(site)
     assert site.status("reco").forecast_at is None

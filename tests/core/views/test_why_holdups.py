@@ -46,7 +46,7 @@ def test_a_campaign_that_waits_only_through_anothers_task_is_told_who_is_stalled
     site.wait(3_000)
     site.submit("pairs", [[file, file + 1] for file in range(0, 800, 2)], pools=["grid"])
     site.wait(3_000)
-    site.submit("odd", each(range(1, 800, 50)), pools=["grid"])
+    site.submit("odd", each(range(1, 800, 2)), pools=["grid"])
     site.wait(5_000)
     odd = site.status("odd")
     assert odd.committed < odd.tasks

@@ -67,10 +67,12 @@ class Block:
     def why(self) -> Why:
         blocks, figures = (self, *self.notes), self.figures
         blockers = (name for it in blocks for name in it.blockers[:MAX_BLOCKERS])
+        pools = {pool for it in blocks for pool in it.figures.get("pools", ())}
+        own = {figures["name"]} - pools  # a pool may have the campaign's name
         return Why(
             limit=self.kind.limit,
             message="; ".join([_message(it.kind.message, it.figures) for it in blocks]),
-            blockers=[name for name in dict.fromkeys(blockers) if name != figures["name"]],
+            blockers=[name for name in dict.fromkeys(blockers) if name not in own],
             commands=list(dict.fromkeys(command for it in blocks for command in it._commands())),
             blocked=self.needs_person,
             **figures.get("probes", {}),

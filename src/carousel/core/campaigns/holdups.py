@@ -1,18 +1,23 @@
 """Finds the campaigns whose claims hold other campaigns up at this moment."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Iterator
 from itertools import islice
 
+import numpy as np
+
+from carousel.core.buffer.store import NO_FILES
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.ties import gains_if_it_yields
+from carousel.core.plan.demand import distinct
 from carousel.core.recall.orders import Lack
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.entrance import PromisingEntrance
 from carousel.core.recall.steering.needs import Need, Party
-from carousel.core.recall.steering.room import STALLED
+from carousel.core.recall.steering.room import FEW_READERS, STALLED
 from carousel.core.recall.steering.steering import Steering
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.dispatch import Dispatcher
@@ -93,9 +98,13 @@ class SteeringHoldups(Holdups):
         self._queues, self._steering, self._replanner = parts
         self._needs, self._room = self._steering.books.needs, self._steering.room
 
+    @property
+    def crowd(self) -> int:
+        return len(self._steering.turns.sleeping)
+
     def find(self) -> tuple[set[int], set[int]]:
         barring, cramped = set(self._replanner.keeping_out()), list[Need]()
-        laden = set[Party]()
+        laden, barred = set[Party](), dict[int, Need]()
         for need in islice(self._steering.turns.sleeping, MAX_WAITERS):
             if not (need.refusal and self._is_hungry(need)):
                 continue
@@ -107,6 +116,8 @@ class SteeringHoldups(Holdups):
                 cramped += [need] * (cause is not Cause.LIBRARY)
             elif other.is_live and (cause is Cause.SHARER or self.stands(other.queue)):
                 barring.update([other.queue.id] * self._gains(need, other))
+                barred[need.queue.id] = need
+        barring.update(self._standing_sharers(barred))
         if not cramped or self._steering.lack is Lack.NOTHING:
             return barring, set()
         holders = self._room.busy | self._steering.books.linked
@@ -118,6 +129,21 @@ class SteeringHoldups(Holdups):
         }
         is_harmful = sum(idle.values()) > HARMLESS_FRACTION * self._steering.scale.cap_bytes
         return barring, set(idle) if is_harmful or self._steering.quiet else set()
+
+    def _standing_sharers(self, barred: dict[int, Need]) -> Iterator[int]:
+        """Yield every sick campaign that keeps files of these on tape. A refusal names only one."""
+        if not (barred and (readers := self._queues.readers)):
+            return
+        sick = (it for it in self._needs.values() if it.stops and self.stands(it.queue))
+        unread = {
+            it: self._room.some_unread(it) for it in sick if self.bars_reads(it.queue.campaign)
+        }
+        files = distinct(np.concatenate([NO_FILES, *unread.values()]))
+        for number, its, tasks in readers.of(files, FEW_READERS):
+            if waiter := barred.get(number):
+                wanted = set(its[waiter.queue.campaign.state[tasks] == 0].tolist())
+                sharers = (it for it, own in unread.items() if not wanted.isdisjoint(own.tolist()))
+                yield from (it.queue.id for it in sharers if self._gains(waiter, it))
 
     def _gains(self, waiter: Need, holder: Need) -> bool:
         return gains_if_it_yields(self._catalog, waiter.queue.campaign, holder.queue.campaign)
@@ -142,7 +168,7 @@ class SteeringHoldups(Holdups):
     def tape_is_wanted(self) -> bool:
         needs = self._needs.values()
         return any(
-            (need.stops or need.owed or not need.index)
+            (need.stops or need.owed or need.ordered_bytes or not need.index)
             and not (need.is_request and need.queue.stalled)
             for need in needs
         ) or any(it.campaign.facts.phase == Phase.QUEUED for it in self._queues.on_tape.values())

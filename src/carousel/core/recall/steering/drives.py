@@ -164,6 +164,10 @@ class Drives:
     def _serve(self, need: Need, library: Library) -> Mount | None:
         """Give the campaign its next turn. Return the new visit, if that needs a drive."""
         self._tries -= 1
+        if self._goes_on_in_place(need, library):
+            if library in need.tickets:
+                self._turns.rest(need, library)
+            return None
         turn = self._routes.plan(need, library, partial(self._may_have, library))
         if turn and (mount := self._on.get(turn.cartridge)) and mount.visit.more:
             if not self._take_over(mount, turn):
@@ -173,6 +177,18 @@ class Drives:
             self._turns.rest(need, library)
             return None
         return mount
+
+    def _goes_on_in_place(self, need: Need, library: Library) -> bool:
+        """Give the campaign's room to a drive that waits for room on its files, which saves a
+        mount. Return whether that drive reads again.
+        """
+        for mount in [self.mounts[number] for number in self._visits.feeding_in[library]]:
+            turn = mount.turn
+            if mount.is_parked and turn and (need is turn.owner or need in turn.campaigns):
+                self._feed(mount)
+                if mount.turn and not mount.is_parked:
+                    return True
+        return False
 
     def _may_have(self, library: Library, need: Need, cartridge: int) -> bool:
         """Return whether the cartridge is free, or the campaign may take it over in its drive."""

@@ -40,6 +40,7 @@ class Turn:
     party: Party | None = None  # that is charged for it
     is_quick: bool = False  # it counts among that party's quick drives
     blocked: bool = False  # it has stopped for lack of room
+    left_at: int | None = None  # where it began to leave files out for another's held tasks
     is_through: bool = False  # the sweep has reached the cartridge's end
     carries: dict[Need, bool] = field(default_factory=dict)  # whose tasks it opens
     welcome: Welcome = field(default_factory=Welcome)
@@ -211,7 +212,9 @@ class Reading:
             elif found and found.cause is Cause.ROOM:
                 stopped = found
             elif found and need is owner:
-                owner.refusal = found
+                owner.refusal, sharer = found, found.whose.queue
+                if turn.left_at is None and found.cause is Cause.SHARER and sharer.held:
+                    turn.left_at = turn.start
                 stopped = stopped if found.cause in PASSABLE else found
         return stopped
 

@@ -2,8 +2,8 @@
 
 import math
 import shlex
-from collections import Counter
-from collections.abc import Callable, Iterable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 
 import numpy as np
@@ -16,15 +16,20 @@ from carousel.core.recall.media import Media
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.report import Cause, Obstacle
 from carousel.core.recall.steering.entrance import PromisingEntrance
-from carousel.core.recall.steering.needs import Need, Refusal
+from carousel.core.recall.steering.needs import Need, Party, Refusal
 from carousel.core.recall.steering.room import STALLED
 from carousel.core.recall.steering.steering import Steering
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.tape import cartridges_text, count_places
+from carousel.units import duration
 
 MAX_NAMED = 3
 IDLE_FRACTION = 1 / 8  # of the buffer: less that stands idle explains no wait for room
 LEAST_RIVAL_FRACTION = 1 / 10  # of the drives: a campaign with less is not in the way
+FULL_FRACTION = 0.85  # of a pool's slots: it is rarely quite full, since files come in bursts
+SLOWER_FACTOR = 1.25  # slots are a limit once they need so many times as long as the reads
+LEAST_SHARED_FRACTION = 1 / 4  # of its unread files: a sharer that keeps out less is not in the way
 CAMPAIGNS_PER_RANKING_S = 1_000  # a ranking of the holders stands a second for so many
 
 
@@ -43,6 +48,8 @@ class SteeringReport:
         self._books, self._room = steering.books, steering.room
         self._idle: dict[TaskQueue, float] = {}  # this and the next have the most first
         self._holders: list[TaskQueue] = []
+        self._runs = Counter[str]()  # by pool
+        self._asked_s: dict[Party, float] = {}  # what its healthy requests need of all drives
         self._is_quiet = False
         self._ranked_until = -math.inf
 
@@ -51,7 +58,8 @@ class SteeringReport:
 
     def is_backed_up(self, queue: TaskQueue) -> bool:
         need = self._books.needs.get(queue.id)
-        return bool(need and self._room.is_backed_up(need, STALLED if queue.stalled else 1 / 2))
+        part = STALLED if queue.stalled else 1 / 2
+        return bool(need and need.stops and self._room.is_backed_up(need, part))
 
     def has_room(self, queue: TaskQueue) -> bool:
         need = self._books.needs.get(queue.id)
@@ -121,10 +129,10 @@ class SteeringReport:
         if is_idle and steering.frozen:
             return [Obstacle(Cause.TURN, detail="reads wait while the buffer drains")]
         if need.refusal and not self.is_reading_for(queue):
-            return self._refused(need, need.refusal)
-        if need.backlog_bytes > queue.held_bytes and len(queue.runs) >= queue.slots:
-            return [Obstacle(Cause.SLOTS)]
-        return self._rivals(need)
+            found = self._refused(need, need.refusal)
+            is_full = self._is_pool_full(queue) and all(it.cause is not Cause.SLOTS for it in found)
+            return [Obstacle(Cause.SLOTS)] * is_full + found
+        return list(self._pace(need))
 
     def _at_the_entrance(self, queue: TaskQueue) -> Obstacle:
         self._rank()
@@ -134,8 +142,10 @@ class SteeringReport:
 
     def _refused(self, need: Need, refusal: Refusal) -> list[Obstacle]:
         queue, other = need.queue, refusal.whose
-        if refusal.cause is Cause.LIBRARY or not other.is_live:
+        if refusal.cause is Cause.LIBRARY:
             return []
+        if not other.is_live:
+            return [Obstacle(Cause.UNDECIDED)]
         if other is not need:
             cause = Cause.SHARER if refusal.cause is Cause.ROOM else refusal.cause
             self._rank()  # while others free room, the files that the two share may come to fit
@@ -145,12 +155,10 @@ class SteeringReport:
             kin = (it.queue for it in self._room.standing_kin(need))
             return [Obstacle(Cause.SHARED_LIMIT, list(islice(kin, MAX_NAMED)), not queue.at_work)]
         if self._room.is_backed_up(need, 1 / 2):
-            if 2 * need.backlog_bytes > need.account.backlog_bytes:
-                return [Obstacle(Cause.SLOTS)]
-            kin = (
-                it.queue for it in self._room.busy if it.account is need.account and it is not need
-            )
-            return [Obstacle(Cause.SHARED_LIMIT, list(islice(kin, MAX_NAMED)))]
+            return [Obstacle(Cause.SLOTS)]  # its own backlog, or that of its like in its pools
+        return [self._for_room(queue)]
+
+    def _for_room(self, queue: TaskQueue) -> Obstacle:
         self._rank()
         idle = {it: its for it, its in self._idle.items() if it is not queue}
         idle_bytes, room_bytes = sum(idle.values()), self._buffer.room_bytes
@@ -159,11 +167,10 @@ class SteeringReport:
             holders = list(islice(idle, MAX_NAMED))
             total = room_bytes - idle[holders[0]] < queue.task_bytes and not queue.at_work
             need_bytes = queue.task_bytes * is_short
-            return [
-                Obstacle(Cause.ROOM, holders[: 1 if total else None], total, need_bytes, idle_bytes)
-            ]
+            holders = holders[: 1 if total else None]
+            return Obstacle(Cause.ROOM, holders, total, need_bytes, idle_bytes)
         holders = [it for it in self._holders[: MAX_NAMED + 1] if it is not queue]
-        return [Obstacle(Cause.ROOM, holders[:MAX_NAMED])]
+        return Obstacle(Cause.ROOM, holders[:MAX_NAMED])
 
     def _offers(self, need: Need, keepers: Iterable[Need]) -> list[str]:
         """Return the commands that would let a request's files go, once it has read them."""
@@ -171,21 +178,91 @@ class SteeringReport:
         keeping = [it.name for it in campaigns if not self._context.catalog.lends(it)]
         return [f"carousel amend {shlex.quote(name)} --keep-for started" for name in keeping]
 
-    def _rivals(self, need: Need) -> list[Obstacle]:
+    def _pace(self, need: Need) -> Iterator[Obstacle]:
+        """Yield what limits a campaign that is read for, or that waits for a drive."""
+        queue, scale = need.queue, self._steering.scale
+        share, rivals = self._on_the_drives(need)
+        is_quick = need.is_request and self._steering.turns.is_quick(need)
+        reading = (1 if need.is_request else share) * scale.drives * scale.bytes_per_s
+        is_slow = SLOWER_FACTOR * self._steering.turns.pace(need) < reading
+        is_slow &= queue.open_tasks > queue.slots and queue.max_running > queue.slots
+        is_fed = need.backlog_bytes > queue.held_bytes and self._is_pool_full(queue)
+        if is_slow or is_fed:
+            yield Obstacle(Cause.SLOTS)
+        if is_quick:
+            yield self._of_request(need)
+        elif need.parked or (need.refusal and need.refusal == (Cause.ROOM, need)):
+            yield self._for_room(queue)
+        elif self._steering.visitors.mounts and not (is_slow and is_fed):
+            yield Obstacle(Cause.DRIVES, rivals, share=share)
+        if not need.is_request and (sharers := self._with_backlogs(need)):
+            yield Obstacle(Cause.SHARER, sharers[:MAX_NAMED])
+
+    def _is_pool_full(self, queue: TaskQueue) -> bool:
+        self._rank()
+        runs = sum([self._runs[pool] for pool in queue.pools])
+        has_ready = queue.id in self._queues.waiting
+        is_full = (runs if has_ready else len(queue.runs)) >= FULL_FRACTION * queue.slots
+        return bool(queue.runs) and is_full
+
+    def _on_the_drives(self, need: Need) -> tuple[float, list[TaskQueue]]:
+        """Return its part of what the drives read, and the campaigns that have most of the rest."""
         turns = [it.turn for it in self._steering.visitors.mounts.values() if it.turn]
-        if not (turns and (need.stops or need.owed)):
+        share, parts = 0.0, defaultdict[Need, float](float)
+        for turn in turns:
+            carried = (it for it in turn.campaigns if it and it.index and turn.is_sweep)
+            sizes = {it: it.index.leads.bytes.get(turn.cartridge, 0) for it in carried if it.index}
+            most = max(sizes.values(), default=0)
+            feeds = {it: its / most for it, its in sizes.items()} if most else {turn.owner: 1}
+            share += (own := feeds.get(need, 0)) / len(turns)
+            for other, its in feeds.items():
+                parts[other] += max(its - own, 0) / len(turns)
+        most_first = sorted(parts, key=lambda it: -parts[it])[:MAX_NAMED]
+        return share, [it.queue for it in most_first if parts[it] >= LEAST_RIVAL_FRACTION]
+
+    def _of_request(self, need: Need) -> Obstacle:
+        """The parties take turns, and within its own party a request may be anywhere."""
+        names, scale = self._context.catalog.files.cartridge_names, self._steering.scale
+        left = self.cartridges_left(need.queue) or ()
+        real, tranches = count_places([names[cartridge] for cartridge in left])
+        detail = f"it has {cartridges_text(real, tranches)} left to read"
+        if tranches:
+            return Obstacle(Cause.DRIVES, detail=detail)
+        self._rank()
+        own_s = max(self._asked_s.get(need.party, 0), need.need_s)
+        others_s = sum([min(its, own_s) for its in self._asked_s.values()]) - need.need_s
+        mounts = max(len(need.stops), len(left), 1)
+        unread_bytes = need.unread_bytes + need.unready_bytes
+        visit_s = scale.toll_s + unread_bytes / scale.bytes_per_s / mounts
+        wait_s = visit_s * math.ceil(mounts / scale.drives) + max(others_s, 0) / 2
+        detail = detail if left else "its last reads are on order"
+        detail += f": its files should be staged in about {duration(wait_s)}"
+        return Obstacle(Cause.DRIVES, detail=detail)
+
+    def _with_backlogs(self, need: Need) -> list[TaskQueue]:
+        """Return the productions that are backed up, and so keep much of its files on tape."""
+        room, readers = self._room, self._queues.readers
+        full = [it for it in room.productions if it is not need and self.is_backed_up(it.queue)]
+        if not (full and readers and need.shared_part > LEAST_SHARED_FRACTION):
             return []
-        own = sum([turn.owner is need or need in turn.campaigns for turn in turns])
-        others = Counter(turn.owner for turn in turns if turn.owner is not need)
-        least = LEAST_RIVAL_FRACTION * len(turns) * (not need.is_request)
-        rivals = [it.queue for it, drives in others.most_common(MAX_NAMED) if drives >= least]
-        return [Obstacle(Cause.DRIVES, rivals * (own < len(turns)), share=own / len(turns))]
+        files, found = room.some_unread(need), []
+        for number, _, tasks in readers.of(files, 1):
+            if (other := self._books.needs.get(number)) and other in full:
+                shared = np.count_nonzero(other.queue.campaign.state[tasks] == 0)
+                found += [other.queue] * bool(shared > LEAST_SHARED_FRACTION * len(files))
+        return found
 
     def _rank(self) -> None:
         if (now := self._context.now) <= self._ranked_until:
             return
         needs = sorted(self._room.busy, key=lambda it: -it.opened_bytes - it.pinned_bytes)
-        self._ranked_until = now + len(needs) // CAMPAIGNS_PER_RANKING_S
+        self._ranked_until = now + len(self._books.needs) // CAMPAIGNS_PER_RANKING_S
+        self._runs, self._asked_s = Counter(), defaultdict(float)
+        for queue in self._queues.running.values():
+            self._runs.update(dict.fromkeys(queue.pools, len(queue.runs)))
+        for need in self._books.needs.values():
+            if need.is_request and not need.queue.stalled:
+                self._asked_s[need.party] += need.need_s
         self._is_quiet = self._steering.quiet
         self._holders = [need.queue for need in needs if need.is_live]
         kept = ((it, self._idle_bytes(it)) for it in self._holders)

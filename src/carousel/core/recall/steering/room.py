@@ -7,7 +7,7 @@ import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.context import Context
-from carousel.core.plan.demand import distinct
+from carousel.core.plan.demand import Ints, distinct
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.media import Media
 from carousel.core.recall.report import Cause
@@ -204,12 +204,15 @@ class Room:
             self._sample(need)
         return need.shared_part * unread_bytes
 
-    def _sample(self, need: Need) -> None:
-        campaign, readers = need.queue.campaign, self._queues.readers
-        step = need.queue.open_tasks // SAMPLED_TASKS | 1
+    def some_unread(self, need: Need) -> Ints:
+        """Return a sorted sample of the files that the campaign has yet to order."""
+        campaign, step = need.queue.campaign, need.queue.open_tasks // SAMPLED_TASKS | 1
         files = campaign.tasks.inputs_of(np.flatnonzero(campaign.state[::step] == 0) * step)
         files = distinct(files[~self._buffer.counted[files]])
-        files = files[:: len(files) // (4 * SAMPLED_TASKS) + 1]
+        return files[:: len(files) // (4 * SAMPLED_TASKS) + 1]
+
+    def _sample(self, need: Need) -> None:
+        files, readers = self.some_unread(need), self._queues.readers
         owners, sizes = np.zeros(len(files)), self._files.size[files] + 1.0
         for number, its, tasks in readers.of(files, FEW_READERS) if readers else ():
             if other := self._books.needs.get(number):
@@ -361,9 +364,10 @@ class Room:
 
     def _may_spill(self, other: Need, welcome: Welcome) -> bool:
         queue, books, cap = other.queue, self._books, self._scale.cap_bytes
-        idle_bytes = books.pinned_bytes + self.backlog_bytes + other.unready_bytes
+        idle_bytes = books.pinned_bytes + self.backlog_bytes
         if queue.standing and not (queue.stalled or other.is_request):
-            return idle_bytes < SPILL_HELD * cap
+            return idle_bytes < SPILL_HELD * cap  # what is on its way will run
+        idle_bytes += other.unready_bytes
         most = SPILL_BUSY if self.has_requests() or books.linked else SPILL
         return (
             welcome.spills and (queue.standing or bool(queue.resting)) and idle_bytes < most * cap
@@ -448,13 +452,14 @@ class Room:
                 return False
         return True
 
-    def _lacks_room(self, need: Need, size_bytes: int) -> bool:
+    def _lacks_room(self, need: Need, task: int, size_bytes: int) -> bool:
         """Room is kept for one campaign at a time that has nothing open."""
         free, starved = float(self.free_bytes), self._starved
         if starved and starved[0] is not need and self._working_bytes + self._books.unready_bytes:
             free -= starved[1]
         if need.has_opened:  # its first task may take what is kept for others
-            free = min(free, max(self._space_for(need), (free - self._kept_from(need)) / 2))
+            part = 1 if need.linked and self.head() == (need, task) else 1 / 2
+            free = min(free, max(self._space_for(need), part * (free - self._kept_from(need))))
         if size_bytes <= max(free, 0) and not self.is_full(need, 1):
             return False
         its_turn = not starved or starved[0] is need
@@ -471,7 +476,7 @@ class Room:
             return None
         if self._is_closed(new):
             return Refusal(Cause.LIBRARY, need)
-        if self._lacks_room(need, sum(map(size, new))):
+        if self._lacks_room(need, task, sum(map(size, new))):
             return Refusal(Cause.ROOM, need)
         if other := self.find_sharer(need, new, welcome):
             return Refusal(Cause.SHARER, other)

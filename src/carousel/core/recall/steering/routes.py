@@ -248,11 +248,17 @@ class Routes:
         return position < head, position
 
     def _sweep_on(self, need: Need, cartridge: int, head: int, last: Turn | None) -> Turn | None:
-        """Linked tasks are swept only where a sweep has begun. Others are swept from the head."""
-        if (last and last.owner is need and last.is_sweep) or not self._reading.may_sweep(need):
+        """Linked tasks are swept only where a sweep has begun. Others are swept from the head.
+
+        A sweep is repeated only if held tasks were in its way, since those may have yielded.
+        """
+        again = last if last and last.owner is need and last.is_sweep else None
+        if (again and again.left_at is None) or not self._reading.may_sweep(need):
             return None
         start = self._first_front(need, cartridge)
-        if cartridge not in self._room.line.rank or not last:
+        if again and again.left_at is not None:
+            start = again.left_at
+        elif cartridge not in self._room.line.rank or not last:
             start = head
         elif start is None and (start := self.resume.get(cartridge)) is None:
             return None

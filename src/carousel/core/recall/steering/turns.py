@@ -74,7 +74,7 @@ class Turns:
         need.tickets = {}
         if not (need.stops or need.owed):
             return
-        scale, now, pace = self._scale, self._context.now, self._pace(need)
+        scale, now, pace = self._scale, self._context.now, self.pace(need)
         wait_s = self._set_patience(need, pace)
         claim, quick = self._claim(need, pace), self.is_quick(need)
         has_enough = need.backlog_bytes and claim > (Claim.CUTS if quick else Claim.WAITS)
@@ -131,7 +131,7 @@ class Turns:
         has_slots = queue.listed <= len(queue.runs) + FEW_READY
         return Claim.CUTS if need.starving or (self.is_quick(need) and has_slots) else Claim.WAITS
 
-    def _pace(self, need: Need) -> float:
+    def pace(self, need: Need) -> float:
         """Return the bytes a second that the campaign's slots can take, as far as is known."""
         queue, facts = need.queue, need.queue.campaign.facts
         need.usual_slots = min(queue.slots, queue.max_running) or need.usual_slots
