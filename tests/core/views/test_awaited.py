@@ -331,20 +331,25 @@ def reasons_beside_a_healthy_chain(requests: int, files: int, width: int):
     return [row.why for row in site.status().campaigns if row.why.blockers]
 
 
+def advised(why):
+    """Return the verbs of the commands, but for the offer to let the chain's files go."""
+    offer = "carousel amend chain --keep-for started"
+    return {command.split()[1] for command in why.commands if command != offer}
+
+
 @pytest.mark.parametrize("crowd", [(150, 1, 1), (80, 6, 2)], ids=str)
 def test_requests_behind_half_read_tasks_are_advised_neither_yielding_nor_workers(crowd):
     reasons = reasons_beside_a_healthy_chain(*crowd)
     assert reasons and not any("--yield-after" in why.message for why in reasons)
-    assert {command.split()[1] for why in reasons for command in why.commands} == {"suspend"}
+    assert {verb for why in reasons for verb in advised(why)} == {"suspend"}
 
 
 def test_nor_are_those_that_may_wait_only_for_the_chains_room():
     reasons = reasons_beside_a_healthy_chain(80, 4, 2)
     assert reasons and not any("--yield-after" in why.message for why in reasons)
     for why in reasons:
-        advised = {command.split()[1] for command in why.commands}
-        assert advised == ({"suspend"} if "half read" in why.message else set())
-        assert advised or why.blockers == ["chain"]
+        assert advised(why) == ({"suspend"} if "half read" in why.message else set())
+        assert advised(why) or why.blockers == ["chain"]
 
 
 def test_a_wait_behind_held_pairs_ends_beside_a_barred_sharer_on_a_busy_site():

@@ -165,8 +165,7 @@ class Drives:
         """Give the campaign its next turn. Return the new visit, if that needs a drive."""
         self._tries -= 1
         if self._goes_on_in_place(need, library):
-            if library in need.tickets:
-                self._turns.rest(need, library)
+            self._turns.rest(need, library)
             return None
         turn = self._routes.plan(need, library, partial(self._may_have, library))
         if turn and (mount := self._on.get(turn.cartridge)) and mount.visit.more:

@@ -186,6 +186,7 @@ class SteeringReport:
         reading = (1 if need.is_request else share) * scale.drives * scale.bytes_per_s
         is_slow = SLOWER_FACTOR * self._steering.turns.pace(need) < reading
         is_slow &= queue.open_tasks > queue.slots and queue.max_running > queue.slots
+        is_slow &= need.is_request or 2 * len(queue.runs) >= queue.slots
         is_fed = need.backlog_bytes > queue.held_bytes and self._is_pool_full(queue)
         if is_slow or is_fed:
             yield Obstacle(Cause.SLOTS)

@@ -199,7 +199,7 @@ class Turns:
     def rest(self, need: Need, library: Library) -> None:
         """The campaign has no turn to take there, and is tried again ever less often."""
         scale = self._scale
-        del need.tickets[library]
+        need.tickets.pop(library, None)
         need.nap_s = min(need.nap_s + scale.retry_s, max(scale.hour_s, scale.tick_s))
         self.count_need(need)
         if need.stops or need.owed:
