@@ -7,7 +7,7 @@ import logging
 import os
 import tempfile
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import AsyncExitStack, suppress
 from functools import partial
@@ -42,6 +42,7 @@ PRIVATE_FILES = ("*.token", "*.key", "*/*.key")
 BUSY_ATTEMPTS, BUSY_S = 64, 0.64
 DISCARD_S = 0.1  # for which a busy worker's spent folders wait for a shepherd to remove them
 LIGHT_BYTES = 64 << 20  # of a function's process, of which there may then be more than slots
+CALLS_PER_PROCESS = 500  # on a busy worker, before one is started only so that attempts overlap
 IDLE_FRACTION = 0.1  # of the worker's memory, for idle processes of other functions
 MOST_PAYLOADS = 256
 
@@ -89,6 +90,7 @@ class CommandRunner:
         self._idle_bytes = IDLE_FRACTION * memory_bytes
         self._payloads: dict[int, tuple[Payload, bytes]] = {}  # by campaign: the last, and encoded
         self._light: set[int] = set()  # campaigns whose function takes little memory
+        self._calls = Counter[int]()  # by campaign: less CALLS_PER_PROCESS for each such start
         self._began = deque([-BUSY_S], BUSY_ATTEMPTS)
         self._discarded: list[str] = []
         self._sweep: asyncio.TimerHandle | None = None
@@ -123,7 +125,12 @@ class CommandRunner:
 
     def overlaps(self, job: Job) -> bool:
         """Whether it may fetch before it has a slot, and store afterwards."""
-        return job.payload.campaign in self._light or not shell.is_function(job.payload.command)
+        if not shell.is_function(job.payload.command):
+            return True
+        if (campaign := job.payload.campaign) not in self._light:
+            return False
+        has_earned = not self._is_busy or self._calls[campaign] >= CALLS_PER_PROCESS
+        return has_earned or self._processes.has_idle(self._encoded(job.payload))
 
     def shed(self) -> bool:
         """End the idle processes of functions. Say whether there were any."""
@@ -229,6 +236,7 @@ class CommandRunner:
         if shepherd.function:
             light = 0 < made.resident_bytes < LIGHT_BYTES
             (self._light.add if light else self._light.discard)(job.payload.campaign)
+            self._calls[job.payload.campaign] += 1
         if made.why_ended:
             _tell_once(job.payload.name, made.why_ended)
         if not (made.has_imported and made.resident_bytes):
@@ -311,6 +319,9 @@ class CommandRunner:
         encoded = self._encoded(payload)
         function = encoded if shell.is_function(payload.command) else b""
         if not (shepherd := self._processes.idle_one(function)):
+            self._calls[payload.campaign] = max(
+                self._calls[payload.campaign] - CALLS_PER_PROCESS, 0
+            )
             self._processes.shed(self._idle_bytes)
             shepherd = await self._processes.new_one(function)
         job.shepherd, is_first, begin.token = shepherd, begin.sources is not None, self._token()
@@ -383,6 +394,7 @@ class CommandRunner:
             if len(self._payloads) >= MOST_PAYLOADS:
                 self._payloads.clear()
                 self._light.clear()
+                self._calls.clear()
             last = self._payloads[payload.campaign] = payload, msgspec.msgpack.encode(payload)
         return last[1]
 

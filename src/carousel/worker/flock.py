@@ -268,7 +268,8 @@ class Flock:
         return True
 
     def _ended(self, pid: int, status: int) -> None:
-        self._look_at_disk()
+        if not self._tracer.has_exited(pid):  # or else the disk was looked at just before
+            self._look_at_disk()
         is_command = self.status is None and pid == self.pid
         if is_command:
             self.status = status

@@ -3,7 +3,7 @@
 That process is started, hidden and traced as any command is. `function_host` is its program.
 """
 
-import json
+import marshal
 import os
 import socket
 from collections.abc import Callable
@@ -23,6 +23,7 @@ from carousel.worker.orders import GPUS, Answer, Order
 
 # It is passed as text, since the interpreter may be one in a container.
 HOST = Path(function_host.__file__).read_text()
+MARSHAL_VERSION = 2  # which every Python reads. A list then begins with `[`
 
 
 def home_of(scratch: str, shepherd: int) -> str:
@@ -68,7 +69,7 @@ class Resident:
         if "CAROUSEL_SENT" in order.env:
             order.env["CAROUSEL_SENT"] = f"{self._home}/sent"
         flock, line = self._living = self._living or self._bring_to_life(order)
-        request, reply = json.dumps([order.cwd, order.env, values.inputs]).encode(), b""
+        request, reply = marshal.dumps([order.cwd, order.env, values.inputs], MARSHAL_VERSION), b""
         # Sending must not block, since the process reads nothing until its shepherd tends it.
         if len(request) > function_host.MESSAGE_BYTES:
             (path := Path(self._home, "task")).write_bytes(request)

@@ -15,7 +15,7 @@ import functools
 import gc
 import importlib.machinery
 import io
-import json
+import marshal
 import os
 import resource
 import struct
@@ -44,6 +44,8 @@ UNFINISHED = {
 }
 HEAP_TYPE = 1 << 9  # a class without this flag is all C
 RESUMABLE = 0x2A0  # the flags of the code of a generator or a coroutine
+
+_constant_path = functools.lru_cache(1)(Path)
 
 
 class Inputs(list):  # type: ignore[type-arg]
@@ -87,7 +89,7 @@ class WithInputs:
     def __init__(self, paths: Sequence[str], needed: int) -> None:
         self._needed = min(needed, len(paths))
         self.inputs: list[Path] = (Inputs if self._needed > 1 else list)(map(Path, paths))
-        self._given, self._first = self.inputs, Path(paths[0])
+        self._given, self._first = self.inputs, list.__getitem__(self.inputs, 0)
 
     @functools.cached_property
     def input(self) -> Path:
@@ -113,7 +115,7 @@ class Task(WithInputs):
         self.attempt = int(env["CAROUSEL_ATTEMPT"])
         super().__init__(inputs, int(env.get(NEEDED, 1)))
         self.output = Path(env["CAROUSEL_OUTPUT"])
-        self.sent = Path(env["CAROUSEL_SENT"]) if "CAROUSEL_SENT" in env else None
+        self.sent = _constant_path(env["CAROUSEL_SENT"]) if "CAROUSEL_SENT" in env else None
         self.columns = {key[len(COLUMN) :]: env[key] for key in env if key.startswith(COLUMN)}
         self._counters = env["CAROUSEL_COUNTERS"]
 
@@ -341,7 +343,7 @@ def main() -> None:
     while request := os.read(line, MESSAGE_BYTES):
         if request.startswith(b"/"):
             request = Path(os.fsdecode(request)).read_bytes()
-        cwd, env, inputs = json.loads(request.decode())
+        cwd, env, inputs = marshal.loads(request)
         process.enter(cwd, env, inputs)
         output = (task := Task(env, inputs)).output
         try:

@@ -125,7 +125,8 @@ class Worker:
         self._readers: dict[Key | None, dict[int, Job]] = {}  # waiting or running, by first input
         self._unmatched: set[Key | None] = set()  # of those: one has come or begun just now
         self._overlaps, self._input_bytes = overlaps, 0
-        self._freed_at: deque[float] = deque(maxlen=KEPT_RESULTS_AT_LEAST)
+        self._most_kept = max(KEPT_RESULTS_AT_LEAST, KEPT_RESULTS_PER_SLOT * offer.slots)
+        self._freed_at: deque[float] = deque(maxlen=self._most_kept)
         self._most_extra = 0  # that it has asked for since its tasks were last slow
         self._kept: dict[int, _Kept] = {}
         self._offers = Offers()
@@ -135,7 +136,6 @@ class Worker:
         self._told_cramped: dict[int, int | None] = {}  # by attempt: the last word on it
         self._used = (0, 0, 0)  # as in Resources
         self._free_gpus = offer.gpus
-        self._most_kept = max(KEPT_RESULTS_AT_LEAST, KEPT_RESULTS_PER_SLOT * offer.slots)
         self._report: Report | None = None
         self._report_gap_s = self._reported_at = 0.0
         self._closed = False
@@ -410,7 +410,8 @@ class Worker:
 
     def recruit(self, lead: Job, choose: Callable[[Job, Iterable[Job], int], list[Job]]) -> None:
         """A batch takes no more than its slot's share, so that the last attempts spread out."""
-        for job in choose(lead, self._waiting.values(), len(self._waiting) // self.offer.slots):
+        unstarted = len(self._waiting) + self._followers_ahead
+        for job in choose(lead, self._waiting.values(), unstarted // self.offer.slots):
             if self._has_scratch_for(job):
                 self._input_bytes += _input_bytes(job)
                 self._leads[number := job.attempt.attempt] = lead
@@ -452,8 +453,7 @@ class Worker:
 
     def _take_slot(self, job: Job) -> None:
         self._in_slots.add(job.attempt.attempt)
-        if self._overlaps(job):
-            job.free_slot = partial(self._free_slot, job.attempt.attempt)
+        job.free_slot = partial(self._free_slot, job)
 
     def _start(self, job: Job) -> None:
         self._note_start(job)
@@ -472,8 +472,13 @@ class Worker:
         """How many attempts have given up their slots, and have no result yet."""
         return len(self._running) - len(self._in_slots) - len(self._ahead)
 
-    def _free_slot(self, number: int) -> None:
-        if number in self._in_slots and self._storing <= self.offer.slots:
+    @property
+    def _followers_ahead(self) -> int:
+        return sum([len(lead.followers) for lead in self._ahead.values()])
+
+    def _free_slot(self, job: Job) -> None:
+        number = job.attempt.attempt
+        if number in self._in_slots and self._storing <= self.offer.slots and self._overlaps(job):
             self._in_slots.remove(number)
             self._freed_at.append(time.monotonic())
             self._next_report()
@@ -637,6 +642,7 @@ class Worker:
         if self._link.connected:
             self._events.flush()
             report.draining, report.extra = self.draining, self._storing + self._lately_freed()
+            report.extra += len(self._leads) - self._followers_ahead
             if report.extra and not self._most_extra:
                 asyncio.get_running_loop().call_later(SURPLUS_S, self._return_surplus)
             self._most_extra = max(self._most_extra, report.extra)

@@ -205,6 +205,9 @@ class Processes:
                 else:
                     await shepherd.stop()
 
+    def has_idle(self, function: bytes) -> bool:
+        return bool(self._idle.get(function))
+
     def idle_one(self, function: bytes = b"") -> Shepherd | None:
         idle = self._idle.get(function)
         while idle:

@@ -13,6 +13,9 @@ WORD_BYTES, MOST_REGISTER_BYTES = 8, 1_024
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.ptrace.argtypes = [ctypes.c_long, ctypes.c_long, ctypes.c_void_p, ctypes.c_void_p]
+# Only one thread of a process traces, so all requests share these.
+_answer = ctypes.create_string_buffer(MOST_REGISTER_BYTES)
+_vector = (ctypes.c_size_t * 2)(ctypes.addressof(_answer))
 
 
 def order(request: int, thread: int, value: int = 0) -> bool:
@@ -26,9 +29,9 @@ def interrupt(thread: int) -> bool:
 
 
 def ask(request: int, thread: int, size_bytes: int) -> bytes:
-    answer = ctypes.create_string_buffer(size_bytes)
-    _check(_libc.ptrace(request, thread, size_bytes, answer))
-    return answer.raw
+    ctypes.memset(_answer, 0, size_bytes)  # an answer may be shorter
+    _check(_libc.ptrace(request, thread, size_bytes, _answer))
+    return _answer[:size_bytes]  # type: ignore[return-value]
 
 
 def tell(request: int, thread: int, data: bytes) -> None:
@@ -37,10 +40,9 @@ def tell(request: int, thread: int, data: bytes) -> None:
 
 def registers(thread: int) -> bytes:
     """Give its general registers, as its kind of program has them."""
-    answer = ctypes.create_string_buffer(MOST_REGISTER_BYTES)
-    buffer = (ctypes.c_size_t * 2)(ctypes.addressof(answer), len(answer))
-    _check(_libc.ptrace(GETREGSET, thread, GENERAL_REGISTERS, buffer))
-    return answer.raw[: buffer[1]]
+    _vector[1] = MOST_REGISTER_BYTES
+    _check(_libc.ptrace(GETREGSET, thread, GENERAL_REGISTERS, _vector))
+    return _answer[: _vector[1]]  # type: ignore[return-value]
 
 
 def other_id(thread: int) -> int:

@@ -189,7 +189,12 @@ class Shepherd:
         attempt, program = begin.attempt, self._programs[begin.attempt.campaign]
         folder.complete_inputs(begin.folder, attempt.inputs, values.inputs, program.template)
         self._in_place.drop_unused_mounts(program.payload.in_place)
-        self._check_fitness()
+        held_bytes = self._resident.size_bytes if self._resident else 0
+        is_over = 0 < program.payload.resources.memory_bytes < held_bytes
+        # Within a batch, a function's process has just been looked at, and inherits nothing more.
+        goes_on = held_bytes and not is_over and self._tether.held and self._tether.held.made
+        if not goes_on:
+            self._check_fitness()
         order = program.order(begin.folder, values, call, go.gpus)
         order.may_halt = attempt.number < HALTED_ATTEMPTS
         has_new_buffer = self._in_place.show(begin.folder, attempt.inputs, values.inputs)
@@ -201,8 +206,7 @@ class Shepherd:
                 self._in_place.share_mounts()
         if call.function and not self._resident:
             self._resident = Resident(call.function, begin.folder, self._flock)
-        elif self._resident:  # a task must not keep failing for what earlier ones have left
-            is_over = 0 < program.payload.resources.memory_bytes < self._resident.size_bytes
+        elif self._resident and not goes_on:  # a task must not keep failing for what others left
             self._resident.renew(order, is_over or lacks_binds or attempt.number > 0)
         others = self._resident.pids if self._resident else []
         imports = call.function and not others

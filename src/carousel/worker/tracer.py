@@ -107,11 +107,9 @@ def show_own_kills() -> None:
 
 def _call_of(thread: int) -> list[int]:
     """Give the system call that a stopped thread is about to make, and five of its arguments."""
-    try:
-        words = proc.read(thread, "syscall").split()
-    except PermissionError:  # it is closed. This other way takes Linux 5.3
+    with contextlib.suppress(OSError):  # it takes Linux 5.3, and also works for a closed process
         return _call_info(thread)[1:]
-    if len(words) < 6:  # it has been killed meanwhile
+    if len(words := proc.read(thread, "syscall").split()) < 6:  # it has been killed meanwhile
         raise ProcessLookupError
     return [int(word, 0) for word in words[:6]]
 
@@ -141,6 +139,7 @@ class Tracer:
         self._processes: dict[int, Process] = {}  # the lately ended too
         self._process(command)
         self._live = {command}  # threads too
+        self._exiting: set[int] = set()  # those that have asked to end their process
         self._early: set[int] = set()  # those whose birth the parent has yet to report
         self._ended: OrderedDict[int, float] = OrderedDict()  # and when
         # By process: the signals that the command has sent it, and that it has not taken yet.
@@ -228,6 +227,10 @@ class Tracer:
                 self._goes_to_parent(fields)
         self._gone(thread)
 
+    def has_exited(self, thread: int) -> bool:
+        """Return whether `before_removal` was called as the thread began to end its process."""
+        return thread in self._exiting
+
     def orphaned(self, pid: int) -> None:
         """Note that a process which has ended has fallen to the shepherd."""
         if process := self._processes.get(pid):
@@ -303,6 +306,7 @@ class Tracer:
 
     def _gone(self, thread: int) -> None:
         self._live.discard(thread)
+        self._exiting.discard(thread)
         self._asked.discard(thread)
         self._stepped.discard(thread)
         self._resumer.forget(thread)
@@ -318,7 +322,7 @@ class Tracer:
 
     def _goes_to_parent(self, ended: proc.Status) -> None:
         """Prepare for the CHLD that the parent of an ended process is about to get."""
-        if ended.parent not in self._live:
+        if ended.parent not in self._live or self._live <= self._processes.keys():  # no threads
             return
         parent = proc.Status(ended.parent)
         if parent.ids(b"Threads") != [1] and not parent.has(b"SigCgt", SIGCHLD):
@@ -376,6 +380,7 @@ class Tracer:
                 process.replaces_input(None if call == CALLS.close else first)
         elif call == CALLS.exit_group:  # which removes its files that have no name
             self._before_removal()
+            self._exiting.add(thread)
         elif call == CALLS.unlink:
             self._removes(thread, proc.AT_FDCWD, first)
         elif call == CALLS.unlinkat:
