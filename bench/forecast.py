@@ -44,7 +44,8 @@ LOOKS = (0.05, 0.07, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9)  # share
 TOLERANCE = 0.1
 LONG_S = 86_400
 
-Forecasts = list[float | None]
+Times = tuple[float, ...]  # the forecast, and the two ends of its range
+Forecasts = list[Times | None]
 
 
 def generate(name: str, args: argparse.Namespace) -> Path:
@@ -61,28 +62,34 @@ def generate(name: str, args: argparse.Namespace) -> Path:
 
 
 def from_status(args: argparse.Namespace, scheduler: Scheduler, campaigns: list) -> Forecasts:
-    scheduler.figures.forecaster.refresh()
+    scheduler.figures.count_buffer()
     look = Look(scheduler._context, scheduler)
     queues = [look.queues[campaign.id] for campaign in campaigns]
-    return [scheduler.figures.forecast(look, it, Waits(look).of(it).why())[0] for it in queues]
+    ends = (scheduler.figures.forecast(look, it, Waits(look).of(it)) for it in queues)
+    return [
+        None if isinstance(end, str) else tuple(look.now + it for it in end[1:]) for end in ends
+    ]
 
 
 def watched(
     ask: Callable[[Scheduler, list], Forecasts],
     shares: tuple[float, ...],
-    looks: dict[str, list[tuple[float, float | None]]],
+    looks: dict[str, list[tuple[float, Times | None]]],
     estimates: dict[str, float],
-    plans: dict[str, float],
+    plans: dict[str, Times],
 ) -> type[Scheduler]:
     class Watched(Scheduler):
         def review(self, spec, tasks, *rest) -> None:
             if self._context.now:  # those that start together are not accepted yet
-                measures = self.figures.forecaster.measures
-                picture = proposal.of_cluster(self._context, self, measures)
+                self.figures.count_buffer()
+                picture = proposal.of_cluster(
+                    Look(self._context, self), self.figures.forecaster, spec.name
+                )
                 timed = replace(spec, estimate_s=estimates[spec.name])
                 answer = proposal.forecast(picture, timed, tasks)
                 if answer.finish_s and not answer.unknown:
-                    plans[spec.name] = answer.at + answer.finish_s
+                    times = answer.finish_s, answer.earliest_s, answer.latest_s
+                    plans[spec.name] = tuple(answer.at + it for it in times)
             super().review(spec, tasks, *rest)
 
         def advance(self) -> None:
@@ -100,7 +107,7 @@ def watched(
 
 def measure(args: argparse.Namespace, ask: Callable[..., Forecasts], name: str) -> list[dict]:
     site = dataclasses.replace(scenario.load(generate(name, args)), events=[])
-    looks: dict[str, list[tuple[float, float | None]]] = defaultdict(list)
+    looks: dict[str, list[tuple[float, Times | None]]] = defaultdict(list)
     names, plans = inventory.read(site.inventory_path).select(["file"]), {}
     estimates = {
         c.name: float(work.seconds.mean())
@@ -116,11 +123,15 @@ def measure(args: argparse.Namespace, ask: Callable[..., Forecasts], name: str) 
         latest = max(earlier, key=lambda other: other.start_s)
         forecasts = [forecast for at, forecast in looks[ending.name] if at > latest.start_s]
         length_s = end_s - campaign.start_s
-        errors = [(forecast - end_s) / length_s for forecast in forecasts if forecast is not None]
+        given = list(filter(None, forecasts))
+        errors = [(times[0] - end_s) / length_s for times in given]
         if forecasts:
             row = {"workload": name, "campaign": ending.name, "length_s": length_s}
             if ending.name in plans and latest is campaign:
-                row["plan"] = (plans[ending.name] - end_s) / length_s
+                at, first, last = plans[ending.name]
+                row |= {"plan": (at - end_s) / length_s, "plan_in_range": first <= end_s <= last}
+            row["in_range"] = [bool(first <= end_s <= last) for _, first, last in given]
+            row["widths"] = [(last - first) / length_s for _, first, last in given]
             rows.append(row | {"errors": errors, "withheld": len(forecasts) - len(errors)})
     return rows
 
@@ -145,11 +156,18 @@ def summarise(title: str, rows: list[dict]) -> None:
             f"{np.mean(abs(each) <= TOLERANCE):.0%} of {len(each)} forecasts within 10%, "
             f"the earliest {each.min():+.0%}, and {withheld} withheld"
         )
+        inside, widths = (
+            np.concatenate([row[key] for row in told]) for key in ("in_range", "widths")
+        )
+        print(
+            f"  {inside.mean():.0%} in their ranges, whose median width is {np.median(widths):.0%}"
+        )
     elif rows:
         print(f"{title}: all {len(rows)} never forecast")
     if plans:
         within = sum(abs(error) <= TOLERANCE for error in plans)
         print(f"  plan: {within} of {len(plans)} within 10%, the earliest {min(plans):+.0%}")
+        print(f"  {sum(row.get('plan_in_range', 0) for row in rows)} of those in their ranges")
 
 
 def options() -> argparse.ArgumentParser:

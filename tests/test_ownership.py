@@ -14,7 +14,7 @@ ORDER = [
     "__init__", "catalog", "durations", "portions", "seats",
     "interface", "timers", "peers/presence",
     "peers/node", "context", "plan", "peers", "buffer", "tasks", "recall", "outputs", "steps",
-    "campaigns", "people", "parts", "forecast", "blocks", "views", "scheduler", "engine",
+    "campaigns", "people", "parts", "blocks", "forecast", "views", "scheduler", "engine",
     "status", "outbox", "validate",
 ]  # fmt: skip
 # Classes whose fields only one module of their folder writes, since a transition table guards them.

@@ -100,9 +100,9 @@ class Forking(world._World):
                 self._nodes.farm.agenda.add(end_s, -number, again)
 
 
-def ask(args, scheduler, campaigns: list) -> list[float | None]:
+def ask(args, scheduler, campaigns: list) -> forecast.Forecasts:
     ends = None if Forking.running.forked else Forking.running.ends(campaigns, args.draws)
-    return ends or [None] * len(campaigns)
+    return [(end, end, end) for end in ends] if ends else [None] * len(campaigns)
 
 
 world._World = Forking

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from carousel.coordinator import growth, tables
-from carousel.core.forecast import proposal, request_proposal
+from carousel.core.forecast import proposal
 from carousel.inputs import inventory, selection
 from carousel.inputs.archive import Archive
 from carousel.inputs.archive.segment import Segment
@@ -104,17 +104,13 @@ async def test_a_new_leader_searches_only_the_files_that_the_last_did_not(tmp_pa
         assert versions and all(it and it.files >= FILES + 6 for it in versions)
 
 
-async def test_on_a_large_site_a_request_is_planned_by_itself(tmp_path, monkeypatch):
+async def test_a_request_is_planned_from_its_own_files(tmp_path, monkeypatch):
     async with small(tmp_path) as (_, client):
         await client.add_inventory(listing(tmp_path, 0, 3))
-        spec, files = by_pattern("new", "/raw/[0-2]")
-        played = await client.plan(spec, files, Forecast, False)
-        monkeypatch.setattr(request_proposal, "LARGE_SITE_FILES", 0)
-        monkeypatch.setattr(proposal, "of_cluster", pytest.fail)
-        alone = await client.plan(spec, files, Forecast, False)
-        for fact in "tasks", "files", "input_bytes", "cartridges", "least_buffer_bytes", "refusal":
-            assert getattr(alone, fact) == getattr(played, fact)
-        assert alone.shared_bytes == alone.input_bytes == 3 * 10**9  # `reco` has yet to read them
+        monkeypatch.setattr(proposal, "make_plan", pytest.fail)
+        answer = await client.plan(*by_pattern("new", "/raw/[0-2]"), Forecast, False)
+        assert (answer.tasks, answer.files, answer.least_buffer_bytes) == (3, 3, 10**9)
+        assert answer.shared_bytes == answer.input_bytes == 3 * 10**9  # `reco` has yet to read them
 
 
 @pytest.mark.parametrize("labels", [1, 7, 300])

@@ -20,8 +20,6 @@ from carousel.units import count, duration, parse_size, size
 OFFLINE = "With no cluster"
 ANY_POOL = "any"
 MAX_DRIVES = 10_000
-# A campaign may overrun its forecast by so much of it, or by all of it up to so many seconds.
-OVERRUN_FRACTION, OVERRUN_S = 1 / 3, 86_400
 LAST_DATE = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
 
 
@@ -109,12 +107,17 @@ def _from_files(
     slots: int,
 ) -> Forecast:
     """The last of `campaigns` is the new one. All pools are taken to be one."""
+    import dataclasses
+
+    import numpy as np
     from msgspec.structs import replace
 
     from carousel.core.catalog.bulk import FileBatch, TaskBatch
     from carousel.core.catalog.datasets import Datasets
     from carousel.core.forecast import step_proposal
+    from carousel.core.forecast.model import Site
     from carousel.core.forecast.proposal import Picture, forecast
+    from carousel.core.forecast.tape_times import Tape
     from carousel.core.plan.demand import Demand
     from carousel.core.steps import raw
     from carousel.inputs import campaign, comparison, inventory, resolve
@@ -135,22 +138,31 @@ def _from_files(
         library.drives,
         names=files.first.names,
     )
-    picture = Picture(
-        time.time(), timing_of(library), {ANY_POOL: slots}, demand, files.names.__getitem__
+    cartridges = len(files.first.names)
+    tape = Tape(
+        [timing_of(library)],
+        [library.drives],
+        np.zeros(cartridges, np.int32),
+        files.size.sum() / cartridges,
     )
+    site = Site([], np.zeros(1), {ANY_POOL: slots}, shares[0])
+    picture = Picture(time.time(), site, tape, demand, files.names.__getitem__)
     supplies: dict[str, step_proposal.Supply] = {}
     on_tape, datasets = dict[str, TaskBatch](), Datasets()
     datasets.extend(files.datasets)
     for place, (spec, selection) in enumerate(read, 1):
-        spec, number, last = replace(spec, pools=[]), picture.next_number, place == len(read)
+        spec, last = replace(spec, pools=[]), place == len(read)
+        if picture.site.named(spec.name):
+            raise BadInput(f"{spec.name} is named twice: give each campaign's file once")
         if (reading := spec.outputs_of) and reading.campaign not in supplies:
             raise BadInput(f"name the file of {reading.campaign} first, with --beside")
         if reading and not reading.with_raw:
             step = picture, spec, reading, supplies[reading.campaign]
             if last:
                 return step_proposal.forecast(*step)
-            picture = step_proposal.with_step(*step)
-            supplies[spec.name] = step_proposal.Supply(number, 0, picture.steps[number].unstarted)
+            work = step_proposal.work_of(*step)
+            picture = dataclasses.replace(picture, site=picture.site.plus(work))
+            supplies[spec.name] = step_proposal.Supply(spec.name, 0, work.tasks)
             continue
         if reading:
             if reading.campaign not in on_tape:
@@ -164,7 +176,7 @@ def _from_files(
         tasks = on_tape[spec.name] = TaskBatch(listed)
         if not last:
             picture = picture.with_campaign(spec, tasks)
-            supplies[spec.name] = step_proposal.Supply(number, 0, tasks.count)
+            supplies[spec.name] = step_proposal.Supply(spec.name, 0, tasks.count)
     return forecast(picture, spec, tasks)
 
 
@@ -191,11 +203,13 @@ def _finish(answer: Forecast) -> str:
         )
     if answer.unknown:
         text = f"unknown, since {answer.unknown}. At the earliest: {text}"
+    elif answer.earliest_s is not None and answer.latest_s:
+        text += f"; likely in {duration(answer.earliest_s)} to {duration(answer.latest_s)}"
     if answer.deadline is not None and (not answer.unknown or _late_s(answer) > 0):
         late_s = _late_s(answer)
         text += f"; {duration(abs(late_s))} {'PAST' if late_s > 0 else 'before'} its deadline"
-        overrun_s = max(OVERRUN_FRACTION * answer.finish_s, min(answer.finish_s, OVERRUN_S))
-        text += ", which is too close to count on" * (0 <= -late_s < overrun_s)
+        if late_s <= 0 < answer.at + (answer.latest_s or 0) - answer.deadline:
+            text += ", which is too close to count on"
     return text
 
 

@@ -248,6 +248,10 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         f"Tasks     {', '.join([f'{now.committed:,} committed', *facts])}",
         f"Inputs    {size(now.committed_input_bytes)} of {size(now.input_bytes)} processed",
         f"Outputs   {size(now.output_bytes)}",
+        *(
+            f"Ends      likely {moment(a)} to {moment(b)}"
+            for a, b in filter(None, [now.forecast_range])
+        ),
         f"Command   {command} (revision {now.revision})",
         *(
             f"Usual     failures in every task of revision {number}: {excuses.listed(counts)}"

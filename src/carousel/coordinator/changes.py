@@ -32,8 +32,8 @@ from carousel.core.catalog.account import is_final
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Declared
-from carousel.core.forecast import proposal, request_proposal, step_proposal
-from carousel.core.status import newcomers_obstacle
+from carousel.core.forecast import proposal, step_proposal
+from carousel.core.status import newcomers_obstacle, picture_for
 from carousel.errors import BadInput, Conflict, NotFound, TooLarge
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol import arity, destination, template
@@ -314,17 +314,11 @@ async def _play(leading: LeaderContext, submission: Submission) -> Forecast:
         if not answer.accepted:
             raise BadInput(answer.outcome.message)
         spec, tasks = submission.spec, await asyncio.to_thread(tables.MappedTasks, path)
-        engine = leading.leader.engine_now()
-        context, parts = engine.context, engine.scheduler
-        if tasks.count and request_proposal.suits(context, tasks):
-            site = request_proposal.of_cluster(
-                context, parts, parts.figures.forecaster, spec, tasks
-            )
-            return await leading.offload.run(0, request_proposal.forecast, site, spec)
-        picture = proposal.of_cluster(context, parts, parts.figures.forecaster.measures)
+        picture = picture_for(leading.leader.engine_now(), spec.name)
         if (reading := spec.outputs_of) and not tasks.count:
             return await _plan_step(leading, picture, spec, reading)
-        rows = len(leading.catalog.files) + len(tasks.inputs)
+        rows = len(tasks.inputs) + sum(len(it.tasks.inputs) for it in picture.demand.wants)
+        picture = await leading.offload.run(0, proposal.detached, picture, tasks)
         return await leading.offload.run_large(rows, proposal.forecast, picture, spec, tasks)
 
 
@@ -332,8 +326,6 @@ async def _plan_step(
     leading: LeaderContext, picture: proposal.Picture, spec: CampaignSpec, reading: Reading
 ) -> Forecast:
     catalog = leading.catalog
-    if spec.name in catalog.campaign_ids and not catalog.campaign(spec.name).ended:
-        raise Conflict(f"{spec.name} is running already: `carousel status` has its forecast")
     if reading.campaign not in catalog.campaign_ids:
         raise BadInput(
             f"there is no campaign {reading.campaign!r} whose outputs {spec.name} could read: "
@@ -346,9 +338,7 @@ async def _plan_step(
     pages = leading.ledger.pages(parent.family)
     files, size_bytes = await leading.offload.run(pages.rows, steps.measure, pages, reading)
     supply = replace(supply, files_each=files, bytes_each=size_bytes)
-    return await leading.offload.run_large(
-        len(catalog.files), step_proposal.forecast, picture, spec, reading, supply
-    )
+    return step_proposal.forecast(picture, spec, reading, supply)
 
 
 async def command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:

@@ -18,7 +18,7 @@ from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.checkpoints import Checkpoints
 from carousel.coordinator.ledger import campaigns_in
 from carousel.coordinator.offload import Offload
-from carousel.coordinator.pacing import Pacer, Rests
+from carousel.coordinator.pacing import Pacer
 from carousel.coordinator.replica import Replica
 from carousel.coordinator.survey import Survey
 from carousel.core.campaigns.signer import Signature
@@ -114,7 +114,6 @@ class Leader:
         self._step_begun = False  # some of its records are in the batch already
         self._left_undone = False  # the last step asked for another at once
         self._pacer = Pacer(self.now())
-        self.hurrying = self._pacer.hurrying
         self._alarm_at = 0.0
         self._alarm: asyncio.TimerHandle | None = None
         self.ended: asyncio.Future[None] = self._loop.create_future()
@@ -126,11 +125,6 @@ class Leader:
     def now(self) -> float:
         """Unix time that never jumps."""
         return time.monotonic() + self._clock_offset
-
-    def rests(self) -> Rests:
-        """For a thread whose work can wait. It holds nothing of the term but its pace."""
-        pacer, offset = self._pacer, self._clock_offset
-        return Rests(lambda: pacer.busy(time.monotonic() + offset))
 
     async def run(self) -> None:
         """Return when the term is over. The replica is then ahead of the log, and of no use."""

@@ -35,8 +35,8 @@ from carousel.protocol.status import (
 T = TypeVar("T")
 
 POLL_S = 1
-FORECAST_WAIT_S = 0.3
-TAKEOVER_S = 10  # for so long, the new leader of a crowd has no time for a forecast
+COUNT_WAIT_S = 0.3
+
 HISTORY_COPY_S = 10
 POLL_TIMEOUT_S = 2
 GLANCES_PER_TURN = 5_000
@@ -59,7 +59,6 @@ class Watch:
         self._others: dict[str, CoordinatorStatus] = {}
         self._following_since: dict[str, float] = {}  # on the monotonic clock
         self._counting: dict[Leader, asyncio.Task[None]] = {}
-        self._forecasting: asyncio.Task[None] | None = None
         # Until it is worked out. It must not keep a deposed leader's catalog alive.
         self._answers: WeakKeyDictionary[Leader, _Shared] = WeakKeyDictionary()
         self.certificates = Certificates(site, name)
@@ -113,7 +112,6 @@ class Watch:
     async def _prepare(self, leader: Leader) -> None:
         await self._take_census(leader)
         await self._count_buffer(leader)
-        await self._forecast(leader)
         await leader.after_late_append()
 
     async def _take_census(self, leader: Leader) -> None:
@@ -136,8 +134,7 @@ class Watch:
 
     def _status(self, leader: Leader, campaigns: set[int]) -> Status:
         engine = leader.engine_now()
-        with leader.hurrying():
-            status = leader.survey.status(campaigns)
+        status = leader.survey.status(campaigns)
         unchecked = engine.outputs.unchecked()
         for node in status.storage:
             node.checking = node.name in unchecked
@@ -235,16 +232,6 @@ class Watch:
                 self.history = history.latest([copy, self.history])
                 await asyncio.sleep(HISTORY_COPY_S)
 
-    async def _forecast(self, leader: Leader) -> None:
-        """A large site's takes a second or so, and ten if the leader is busy. Meanwhile `status`
-        gives the last one.
-        """
-        if leader.survey.crowded and leader.now() < leader.engine.context.started_at + TAKEOVER_S:
-            return
-        if job := leader.engine_now().scheduler.figures.forecaster.job(leader.rests()):
-            self._forecasting = asyncio.create_task(_work_out(job))
-            await asyncio.wait([self._forecasting], timeout=_patience_s(leader))
-
     async def _count_buffer(self, leader: Leader) -> None:
         """Ten million files take some seconds. Meanwhile `status` goes by the last count."""
 
@@ -279,18 +266,7 @@ class Watch:
 
 def _patience_s(leader: Leader) -> float:
     """Return how long an answer waits for a fresh figure. In a crowd it would wait in vain."""
-    return 0 if leader.survey.crowded else FORECAST_WAIT_S
-
-
-async def _work_out(job: Job) -> None:
-    """`status` is needed most when something is wrong, so it does not fall with the forecast."""
-    ends = None
-    try:
-        ends = await asyncio.to_thread(job.work)
-    except Exception:
-        log.exception("The forecast failed")
-    finally:
-        job.then(ends)
+    return 0 if leader.survey.crowded else COUNT_WAIT_S
 
 
 def _unspread_witnesses(status: Status, witnesses: list[str]) -> list[Alarm]:

@@ -18,12 +18,13 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.deliveries import unmatched_routes
 from carousel.core.catalog.records import Phase
 from carousel.core.engine import Engine
+from carousel.core.forecast import proposal
+from carousel.core.forecast.forecaster import out_of_reach
 from carousel.core.outputs.delivery import DeliveryReport
 from carousel.core.scheduler import Scheduler
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.alarms import alarms
 from carousel.core.views.census import state_by_phase
-from carousel.core.views.unknowns import out_of_reach
 from carousel.protocol.status import CampaignStatus, Status, Why
 
 _MILD = ("none", "drives", "slots", "buffer")  # limits that trouble with a destination goes before
@@ -33,8 +34,6 @@ MAX_PATTERNS_SHOWN = 5
 def site_status(engine: Engine[Scheduler], ids: Iterable[int] | None = None) -> Status:
     """Return the site's figures and alarms, with the rows of these campaigns and their kin."""
     figures = engine.scheduler.figures
-    if ids is None:
-        figures.forecaster.refresh()
     rows = _Rows(engine, range(engine.scheduler.queues.known) if ids is None else ids)
     site = figures.site(rows.look, list(rows.by_id.values()))
     site.add_alarms(
@@ -51,6 +50,13 @@ def site_status(engine: Engine[Scheduler], ids: Iterable[int] | None = None) -> 
 def campaign_rows(engine: Engine[Scheduler], ids: Iterable[int]) -> list[CampaignStatus]:
     """Return the rows of these campaigns and their kin, at a cost that goes by their number."""
     return list(_Rows(engine, ids).by_id.values())
+
+
+def picture_for(engine: Engine[Scheduler], name: str) -> proposal.Picture:
+    """Return the site as `plan` sees it, for a new campaign of this name."""
+    figures = engine.scheduler.figures
+    figures.count_buffer()
+    return proposal.of_cluster(Look(engine.context, engine.scheduler), figures.forecaster, name)
 
 
 def newcomers_obstacle(
@@ -102,11 +108,10 @@ class _Rows:
         )
         if not endings.has_run_out(campaign):
             why = _with_trouble(why, campaign, delivery, is_held=state == "held" and delivers)
-        forecast_at, no_forecast = None, "" if is_over else why.message
+        end = "" if is_over else figures.forecast(self.look, queue, wait) or why.message
         if delivery.alarms and not is_over:
-            no_forecast = "its destination does not take outputs"
-        elif not (endings.has_run_out(campaign) or wait.stalled or why.blocked):
-            forecast_at, no_forecast = figures.forecast(self.look, queue, why)
+            end = "its destination does not take outputs"
+        times = None if isinstance(end, str) else [self.look.now + it for it in end[1:]]
         unstarted = self._unstarted[queue.id]
         return CampaignStatus(
             **account.own_figures(self.look.catalog, campaign, delivery.owed),
@@ -115,8 +120,9 @@ class _Rows:
             why=why,
             stalled_s=self.look.stalls.still_s(queue) if wait.stalled else None,
             finished_at=campaign.facts.finished_at if is_over or is_cancelled else None,
-            forecast_at=forecast_at,
-            no_forecast=no_forecast,
+            forecast_at=times[0] if times else None,
+            forecast_range=(times[1], times[2]) if times else None,
+            no_forecast=end if isinstance(end, str) else "",
             delivers=delivers,
             ready=queue.ready_tasks() + unstarted,
             running=len(queue.runs) - unstarted,
@@ -219,9 +225,19 @@ def _follow_forecast(row: CampaignStatus, parent: CampaignStatus) -> None:
     if not row.forming or row.forecast_at is None:
         return
     if parent.forecast_at is None:
-        row.forecast_at, row.no_forecast = None, f"the end of {parent.name} is not known"
+        _drop_forecast(row, f"the end of {parent.name} is not known")
     else:
-        row.forecast_at = max(row.forecast_at, parent.forecast_at + (row.mean_task_s or 0))
+        _end_after(row, parent, row.mean_task_s or 0)
+
+
+def _end_after(row: CampaignStatus, other: CampaignStatus, later_s: float = 0) -> None:
+    own, theirs = ((it.forecast_at or 0, *(it.forecast_range or (0, 0))) for it in (row, other))
+    at, earliest, latest = (max(one, two + later_s) for one, two in zip(own, theirs, strict=True))
+    row.forecast_at, row.forecast_range = at, (earliest, latest)
+
+
+def _drop_forecast(row: CampaignStatus, reason: str) -> None:
+    row.forecast_at, row.forecast_range, row.no_forecast = None, None, reason
 
 
 def _follow_redos(row: CampaignStatus, going: list[CampaignStatus], lead: CampaignStatus) -> None:
@@ -229,9 +245,10 @@ def _follow_redos(row: CampaignStatus, going: list[CampaignStatus], lead: Campai
     row.finished_at = None
     if unknown := next((it for it in (lead, *going) if it.forecast_at is None), None):
         whose = "" if unknown is row else f"in its redo {unknown.name}, "
-        row.forecast_at, row.no_forecast = None, whose + unknown.no_forecast
+        _drop_forecast(row, whose + unknown.no_forecast)
     else:
-        row.forecast_at = max(it.forecast_at or 0 for it in going)
+        for member in going:
+            _end_after(row, member)
     if lead is not row:
         row.state, row.pending, row.stalled_s = lead.pending or lead.state, None, lead.stalled_s
         message = f"in its redo {lead.name}, {lead.why.message}"

@@ -28,6 +28,8 @@ class Forecast(View, kw_only=True):
     buffer_bytes: int
     refusal: str | None  # what `submit` would answer, if it can never fit
     finish_s: float | None
+    earliest_s: float | None = None  # nine finishes in ten lie between these two
+    latest_s: float | None = None
     limit: Limiter
     deadline: float | None
     neighbours: list[Neighbour]

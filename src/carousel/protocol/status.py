@@ -123,6 +123,7 @@ class CampaignStatus(View, kw_only=True):
     redoes: str | None = None  # the campaign whose figures include this one's
     takes_in: bool = False  # it is open: files that are added to the inventory become tasks
     waiting: int = 0  # such tasks that wait for room: they are among `tasks` only after a cancel
+    forecast_range: tuple[float, float] | None = None  # nine ends in ten lie between these times
     no_forecast: str = ""  # why an unfinished campaign has no `forecast_at`
     stalled_s: float | None = None  # if it has stopped advancing: for at least how long
     attention: Literal["none", "warning", "alarm"] = "none"

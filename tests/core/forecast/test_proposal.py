@@ -2,29 +2,17 @@
 
 import pytest
 
-from carousel.core.forecast import proposal, request_proposal
-from carousel.core.status import newcomers_obstacle
+from carousel.core.forecast import proposal
+from carousel.core.status import newcomers_obstacle, picture_for
 from carousel.protocol.commands import DrainWorker, HoldCartridge, SetGroup
 from carousel.protocol.worker import Resources, WorkerHello
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, inventory, tidy
 
 
-def whole(site, spec, tasks):
-    context, parts = site.engine.context, site.engine.scheduler
-    picture = proposal.of_cluster(context, parts, parts.figures.forecaster.measures)
-    return proposal.forecast(picture, spec, tasks)
-
-
-def by_itself(site, spec, tasks):
-    context, parts = site.engine.context, site.engine.scheduler
-    excerpt = request_proposal.of_cluster(context, parts, parts.figures.forecaster, spec, tasks)
-    return request_proposal.forecast(excerpt, spec)
-
-
-def plan(way, site, tasks, **spec):
+def plan(site, tasks, **spec):
     new = site.candidate("new", tasks, estimate_s=1_000, **spec)
-    return way(site, new.record.spec, new.tasks)
+    return proposal.forecast(picture_for(site.engine, "new"), new.record.spec, new.tasks)
 
 
 def with_eight_cores(**site):
@@ -41,16 +29,12 @@ def with_eight_cores(**site):
     return site
 
 
-BOTH_WAYS = pytest.mark.parametrize("way", [whole, by_itself])
-
-
-@BOTH_WAYS
 @pytest.mark.parametrize(
     ("need", "at_once"),
     [({}, 8), ({"cores": 8}, 1), ({"memory_bytes": 3_000}, 2), ({"max_running": 1}, 1)],
 )
-def test_only_so_many_tasks_are_planned_at_once_as_can_run(way, need, at_once):
-    answer = plan(way, with_eight_cores(), each(range(16)), **need)
+def test_only_so_many_tasks_are_planned_at_once_as_can_run(need, at_once):
+    answer = plan(with_eight_cores(), each(range(16)), **need)
     assert not answer.unknown and 1 <= answer.finish_s / (16_000 / at_once) < 1.5
 
 
@@ -64,22 +48,20 @@ def test_a_requests_end_allows_for_its_cores():
     assert forecast_at == pytest.approx(site.ends["skim"], rel=0.1)
 
 
-@BOTH_WAYS
-def test_no_end_is_promised_without_a_worker_that_can_take_the_tasks(way):
+def test_no_end_is_promised_without_a_worker_that_can_take_the_tasks():
     site = with_eight_cores()
-    assert "no worker" in plan(way, site, each(range(16)), gpus=1, max_running=2).unknown
+    assert "no worker" in plan(site, each(range(16)), gpus=1, max_running=2).unknown
     site.command(DrainWorker(host=site.nodes.workers[0].host))
-    assert "no worker" in plan(way, site, each(range(16))).unknown
+    assert "no worker" in plan(site, each(range(16))).unknown
 
 
-@BOTH_WAYS
-def test_no_end_is_promised_if_a_file_has_no_copy_but_on_held_cartridges(way):
+def test_no_end_is_promised_if_a_file_has_no_copy_but_on_held_cartridges():
     site = Site(inventory([0, 0, 1], seconds=[None, "T2", None]))
     site.command(HoldCartridge(cartridge="T0"))
-    assert "T0" in plan(way, site, each(range(3))).unknown
-    assert not plan(way, site, each([1, 2])).unknown
+    assert "T0" in plan(site, each(range(3))).unknown
+    assert not plan(site, each([1, 2])).unknown
     site.command(HoldCartridge(cartridge="T2"))
-    assert plan(way, site, each([1, 2])).unknown
+    assert plan(site, each([1, 2])).unknown
 
 
 def test_no_end_is_promised_if_a_paused_campaign_keeps_the_room():
@@ -87,8 +69,8 @@ def test_no_end_is_promised_if_a_paused_campaign_keeps_the_room():
     site.submit("skim", each(range(200)), seconds=300, max_running=1)
     site.wait(1_000)
     site.tell("skim", "pause")
-    assert "keep the room" in plan(whole, site, groups(range(200, 296), 48)).unknown
-    assert not plan(whole, site, each(range(200, 296))).unknown
+    assert "keep the room" in plan(site, groups(range(200, 296), 48)).unknown
+    assert not plan(site, each(range(200, 296))).unknown
 
 
 def test_a_new_step_would_wait_for_whatever_stops_its_parent():
@@ -114,11 +96,11 @@ def test_no_end_is_promised_to_a_campaign_that_would_be_queued_for_room():
     site = Site(tidy(64), shares=(12,))
     site.submit("rows", groups(range(64), 8), estimate_s=20)
     columns = [list(range(first, 64, 8)) for first in range(8)]
-    assert "queued" in plan(whole, site, columns).unknown
+    assert "queued" in plan(site, columns).unknown
 
 
 def test_no_end_is_promised_to_the_sharer_of_a_campaign_that_its_held_tasks_have_stopped():
     site, bad = Site(tidy(400)), dict.fromkeys(range(2, 400, 3), FOR_GOOD)
     site.submit("reco", each(range(400)), fails=bad, retries=0)
     site.wait(3_000)
-    assert plan(whole, site, each(range(400))).waits_for == ["reco"]
+    assert plan(site, each(range(400))).waits_for == ["reco"]

@@ -65,7 +65,7 @@ class Holds:
     def _consider(self, look: Look, queue: TaskQueue) -> None:
         waits, of = Waits(look), self._of
         block = waits.block(queue)
-        if block.kind not in (kinds.HELD_TASKS_FILL, kinds.UNREADABLE_FILL):
+        if block.kind.limit not in ("held", "cartridge"):
             return
         if not (block.needs_person and waits.is_whole) or self._may_yield(queue):
             return

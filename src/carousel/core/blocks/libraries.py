@@ -98,11 +98,7 @@ def trouble(look: Look, queue: TaskQueue) -> Block | None:
         known = look.catalog.files.cartridge_names
         names = [known[it.cartridge] for it in of.visits.open.values() if it.cartridge >= 0]
         return kinds.TAPE_SILENT(name, silent_s=silent_s, blockers=names, first=names[:1])
-    if (
-        not of.visits.open
-        and (left := look.cartridges_left(queue))
-        and left <= of.libraries.resting
-    ):
+    if not of.visits.open and (look.cartridges_left(queue) or set()) <= of.libraries.resting:
         alarms = (alarm for library in libraries for alarm in library.obstacles.alarms())
         return next(map(_from_alarm, alarms), None)
     return None

@@ -80,10 +80,16 @@ def _by_phase(look: Look, queue: TaskQueue) -> Block | None:
 
 
 def _on_hold(look: Look, queue: TaskQueue, behind: int | None) -> Block:
-    note = kinds.ON_HOLD(queue.campaign.name)
-    if behind is None:
-        return attempts.held_tasks(look, queue, stops=True).besides(note)
-    return reads.blaming(kinds.SHARER_STANDS, queue, [look.queues[behind]], sure=True)
+    campaign = queue.campaign
+    if behind is not None:
+        return reads.blaming(kinds.SHARER_STANDS, queue, [look.queues[behind]], sure=True)
+    lacks_inputs = campaign.step and campaign.facts.counts[TaskState.UNREADABLE]
+    held = (
+        steps.for_its_owner(campaign)
+        if lacks_inputs
+        else attempts.held_tasks(look, queue, stops=True)
+    )
+    return held.besides(kinds.ON_HOLD(campaign.name))
 
 
 def _queued(look: Look, queue: TaskQueue) -> Block | None:

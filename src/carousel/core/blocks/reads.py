@@ -210,7 +210,9 @@ def _of_sharers(look: Look, queue: TaskQueue, found: Obstacle, figures: dict[str
         return blaming(kinds.SHARER_PINS, queue, others, **figures)
     pools = sorted({pool for it in others for pool in it.pools})
     blockers = pools + [it.campaign.name for it in others]
-    return kinds.SHARER_SLOW(queue.campaign.name, others, start=pools, blockers=blockers, **figures)
+    return kinds.SHARER_SLOW(
+        queue.campaign.name, others, pools=pools, start=pools, blockers=blockers, **figures
+    )
 
 
 def _of_drives(look: Look, queue: TaskQueue, found: Obstacle) -> Block:

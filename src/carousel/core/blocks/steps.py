@@ -67,7 +67,10 @@ def stopped_by_parent(look: Look, queue: TaskQueue) -> Block | None:
             return None
         return replace(_hold(look, reader) or for_its_owner(campaign), sure=True)
     if look.recall.is_backed_up(queue) and len(reader.follower.hopeless()):
-        return replace(_hold(look, reader) or for_its_owner(campaign), sure=True)
+        if (hold := _hold(look, reader)) and hold.sure:
+            return hold
+        block = hold or for_its_owner(campaign)  # its open tasks may run until `holds.py` decides
+        return replace(block, kind=replace(block.kind, state=None), sure=True)
     if reader.listings.trouble or reader.feeder.lacks_shared or reader.feeder.out_of_reach:
         return by_shared_files(look, queue) or by_parent(look, queue)
     is_starved = queue.parent_is_sick and queue.slots and not queue.ready_tasks()

@@ -7,9 +7,9 @@ from typing import cast
 
 import numpy as np
 
+from carousel.core.blocks.request_times import tape_s
 from carousel.core.blocks.stalls import Stalls
 from carousel.core.context import Context
-from carousel.core.forecast.requests import tape_s
 from carousel.core.parts import Parts
 from carousel.core.peers import shares
 from carousel.core.plan.demand import Ints

@@ -1,115 +1,265 @@
-"""The running campaigns' ends, worked out when somebody asks and kept for a while."""
+"""Gives the running campaigns' ends, or says why one is not known."""
 
-from collections.abc import Callable, Collection
-from dataclasses import dataclass, field
-from functools import partial
+import heapq
+import math
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+from itertools import islice
 
+import numpy as np
+
+from carousel.core.blocks.libraries import part_outage, some_open_tasks
+from carousel.core.blocks.look import Look, Observed
+from carousel.core.blocks.stalls import committed
+from carousel.core.catalog.claims import priority_for_slots
+from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.forecast import doubts, replay, requests
+from carousel.core.forecast.crew import Crew, Places
 from carousel.core.forecast.measures import Measures
-from carousel.core.forecast.scene import Scene
-from carousel.core.interface import Job
-from carousel.core.parts import Parts
-from carousel.core.tasks.attempts import TaskQueue
-from carousel.protocol.status import Limiter
+from carousel.core.forecast.model import USUAL_SPREAD, End, Floats, Site, Work
+from carousel.core.forecast.tape_times import USUAL_RUNS, Tape
+from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
+from carousel.core.tasks.runtimes import MIN_SAMPLES, OVERDUE_FACTOR
+from carousel.protocol.tape import is_tranche
+from carousel.units import duration
 
-# A forecast stands for this long for each unit of its effort, which takes about 15 µs. So
-# forecasts cost the leader about a hundredth of its time, however often it is asked.
-KEEP_S_PER_EFFORT = 1.5e-3
-LEAST_KEPT_FRACTION = 1 / 10  # of that, although campaigns have come or gone
-
-
-@dataclass(frozen=True, slots=True)
-class _Made:
-    at: float = 0
-    until: float = 0
-    basis: object = None
-    asked: frozenset[int] = frozenset()  # the campaigns that were in it
-    ends: dict[int, replay.End] = field(default_factory=dict)
+LARGE_RIVALS, SAMPLED_RIVALS = 48, 16
+RIVALS_PER_LOOK_S, CAMPAIGNS_PER_LOOK_S = 16, 1_000  # a look stands a second for so many
+MAX_EXAMINED = 64  # of a campaign's running tasks
+STUCK_FRACTION = 1 / 2  # of the buffer: so much cannot stay on disk for a campaign that has stopped
 
 
 class Forecaster:
-    def __init__(self, context: Context, parts: Parts) -> None:
-        self._context, self._of = context, parts
-        self.measures = Measures(context, parts)
-        self._made, self._making = _Made(), False
-
-    def job(self, rest: Callable[[], None]) -> Job | None:
-        """If a new forecast is due. Its `then` must be called, with None if the work has failed."""
-        made = self._made
-        too_soon = self._context.now < made.at + LEAST_KEPT_FRACTION * (made.until - made.at)
-        return None if too_soon else self._job(rest)
-
-    def _job(self, rest: Callable[[], None] = lambda: None) -> Job | None:
-        of, course, now = self._of, self._of.admission.course, self._context.now
-        if self._making or not (course and of.timing and of.buffer.room_bytes):
-            return None
-        queues = self._played(course.progress.column)
-        timed = [(q.id, q.campaign.facts.priority, not q.times.done_bytes) for q in queues]
-        basis, asked = (timed, of.drives), frozenset(queue.id for queue in queues)
-        if not queues or (basis == self._made.basis and now < self._made.until):
-            return None
-        works, progress = {q.id: self.measures.work(q) for q in queues}, course.progress
-        scene = Scene(
-            progress=progress.detached(),
-            survey=course.survey,
-            works=works,
-            timing=of.timing,
-            drives=max(of.drives, 1),
-            room_bytes=of.buffer.room_bytes,
-            pools=of.slots,
-            visits=self.measures.visits(),
-            tape_factor=self.measures.tape_factor,
-            fleet=self.measures.fleet(),
-        )
-        self._making = True
-        return Job(partial(doubts.ends, scene, rest), partial(self._keep, now, basis, asked))
-
-    def _played(self, planned: Collection[int]) -> list[TaskQueue]:
-        """Those that run, or whose workers are away for now. The others wait for a person."""
-        loads, queues = self._of.admission.outlook.loads, self._of.queues
-        return [
-            queue
-            for number, queue in queues.running.items()
-            if number in planned or not (number in queues.requests or queue.campaign.reads_tape)
-            if (queue.open_tasks or queue.forming)
-            and not (queue.campaign.facts.paused or queue.breaker.tripped)
-            and (queue.slots or (queue.id in loads and loads[queue.id].usual_slots))
-        ]
-
-    def refresh(self) -> None:
-        """On the spot, for a core that runs in virtual time."""
-        if job := self._job():
-            job.then(job.work())
-
-    def covers(self, campaign: int) -> bool:
-        return campaign in self._made.asked
-
-    def end_at(self, campaign: int) -> float | None:
-        if queue := self._of.queues.requests.get(campaign):
-            wait_s = requests.wait_s(
-                self._of, queue, self.measures.places(queue, queue.slots).tasks
-            )
-            return None if wait_s is None else self._context.now + wait_s
-        end = self._made.ends.get(campaign)
-        return max(self._made.at + end.after_s, self._context.now) if end else None
-
-    def doubt(self, campaign: int) -> str:
-        """Say why its end may come far later, if that is so."""
-        if campaign in self._of.queues.requests:
-            return doubts.about_requests(self._of)
-        if not ((end := self._made.ends.get(campaign)) and end.doubt):
-            return ""
-        return end.doubt.words.format(self._context.catalog.campaigns[end.doubt.campaign].name)
-
-    def limit(self, campaign: int) -> Limiter | None:
-        """What will set its pace for most of the time."""
-        end = self._made.ends.get(campaign)
-        return end.limit if end else None
-
-    def _keep(
-        self, at: float, basis: object, asked: frozenset[int], ends: replay.Ends | None
+    def __init__(
+        self, context: Context, of: Observed, on_disk: Callable[[TaskQueue], tuple[int, int]]
     ) -> None:
-        ends, self._making = ends or replay.Ends({}, 10_000), False
-        until = at + KEEP_S_PER_EFFORT * ends.effort
-        self._made = _Made(at, until, basis, asked, ends.by_campaign)
+        """`on_disk` returns a campaign's bytes that are staged, and those that are on their way."""
+        self._context, self._of, self._on_disk = context, of, on_disk
+        self.measures = Measures(context, of)
+        self._look: Look | None = None
+        self._site, self._until = Site([], np.zeros(1), {}, 0), -math.inf
+        self._tape: Tape | None = None
+        self._crew: Crew | None = None
+        self._stuck_behind: dict[int, str] = {}
+
+    def end(self, look: Look, queue: TaskQueue) -> End | str:
+        """Return the end of a campaign that advances, or else why that is not known."""
+        site = self.site(look)
+        if reason := out_of_reach(look, queue) or self._unknown(look, queue):
+            return reason
+        return site.end(self.work(look, queue))
+
+    def site(self, look: Look) -> Site:
+        if self._look is not None and (look is self._look or look.now < self._until):
+            return self._site
+        of, self._look, self._tape, self._crew = self._of, look, self.measures.tape(), None
+        queues = [
+            it
+            for it in (of.queues.running | of.queues.live).values()
+            if it.open_tasks or it.forming
+        ]
+        large = dict.fromkeys(heapq.nlargest(LARGE_RIVALS, queues, key=_uncommitted_bytes))
+        small = [it for it in queues if it not in large] if len(queues) > len(large) else []
+        sample = small[:: len(small) // SAMPLED_RIVALS + 1]
+        works = [self.work(look, it) for it in large if self._goes_on(it)]
+        each = len(small) / max(len(sample), 1)
+        works += [
+            replace(self.work(look, it), stands_for=each) for it in sample if self._goes_on(it)
+        ]
+        self._site = Site(works, self._all_tape_s(), of.slots, of.buffer.room_bytes)
+        self._stuck_behind = {
+            number: it.campaign.name
+            for it in large
+            if it.stalled
+            for number in self._kept_out_by(it)
+        }
+        self._until = (
+            look.now + len(works) // RIVALS_PER_LOOK_S + len(queues) // CAMPAIGNS_PER_LOOK_S
+        )
+        return self._site
+
+    def _goes_on(self, queue: TaskQueue) -> bool:
+        """Return whether it runs, or its workers are only away for now."""
+        facts = queue.campaign.facts
+        is_stopped = facts.paused or facts.on_hold or queue.breaker.tripped
+        return not is_stopped and self.measures.slots(queue) > 0
+
+    def _kept_out_by(self, queue: TaskQueue) -> list[int]:
+        """Return the campaigns that share more unread bytes with a stalled one than may stay."""
+        of, most_bytes = self._of, STUCK_FRACTION * self._of.buffer.room_bytes
+        if _left_bytes(queue) < most_bytes or not (queue.campaign.reads_tape and of.queues.readers):
+            return []
+        if of.yielding.left_s(queue) == 0 or not len(tasks := some_open_tasks(queue)):
+            return []
+        files, sizes = (
+            np.unique(queue.campaign.tasks.inputs_of(tasks)),
+            self._context.catalog.files.size,
+        )
+        shared = Counter[int]()
+        for number, its, readers in of.queues.readers.of(files[~of.buffer.counted[files]], 1):
+            is_open = of.queues.all[number].campaign.state[readers] == TaskState.OPEN
+            shared[number] = int(sizes[its[is_open]].sum()) * queue.open_tasks // len(tasks)
+        return [it for it, size in shared.items() if size > most_bytes and it != queue.id]
+
+    def _all_tape_s(self) -> Floats:
+        if not (tape := self._tape):
+            return np.zeros(1)
+        left = self._of.recall.bytes_left().astype(np.float64)
+        tape_s = tape.times(cartridges := np.flatnonzero(left), left[cartridges])[0]
+        for visit in self._of.visits.open.values():
+            number = visit.library.number
+            tape_s[number] += (
+                visit.pending_bytes / tape.timings[number].drive_bytes_per_s / tape.drives[number]
+            )
+        return tape_s
+
+    def _unknown(self, look: Look, queue: TaskQueue) -> str:
+        files, run_s = look.catalog.files, queue.mean_run_s()
+        if not queue.slots:
+            return "no worker can take its tasks"
+        if run_s is None:
+            return "no task has finished yet, and the campaign gives no estimate"
+        if hung := look.stalls.hung(queue):
+            return f"task {queue.campaign.tasks.names[hung[0].task]} runs far longer than expected"
+        first = next(iter(queue.runs.values()))[0] if queue.runs and not committed(queue) else None
+        if first and NOT_STARTED < first.started < look.now - OVERDUE_FACTOR * run_s:
+            return f"no task has finished yet, though the estimate was {duration(run_s)}"
+        if other := self._stuck_behind.get(queue.id):
+            return f"it shares files with {other}, which cannot run"
+        if not (queue.campaign.reads_tape and _lacks_files(queue)):
+            return ""
+        if not (self._tape and self._of.drives):
+            return "no tape drive is known to be at hand"
+        if (left := look.cartridges_left(queue)) is None:
+            return "the leader is still working it out"
+        is_small = files.tranches and _left_bytes(queue) < self._of.buffer.room_bytes
+        if is_small and any(is_tranche(files.cartridge_names[it]) for it in left):
+            return "only the site knows how many mounts its files need"
+        return ""
+
+    def work(self, look: Look, queue: TaskQueue) -> Work:
+        campaign, facts, runs = queue.campaign, queue.campaign.facts, len(queue.runs)
+        tasks = max(queue.open_tasks - runs, 0) + self._unformed(queue)
+        task_bytes = (
+            _left_bytes(queue) / queue.open_tasks
+            if queue.open_tasks
+            else facts.input_bytes / max(campaign.tasks.count, 1)
+        )
+        run_s, spread = _run_times(queue, task_bytes)
+        some = islice(queue.runs.values(), 0, None, runs // MAX_EXAMINED + 1)
+        lefts_s = [
+            self._left_s(queue, its[-1].input_bytes, its[-1].started, run_s, task_bytes)
+            for its in some
+        ]
+        rests_s = [
+            it.until - look.now + run_s for it in queue.resting.values() if it.until < math.inf
+        ]
+        places, bytes_per_s = self.places(queue), self.measures.bytes_per_s(queue)
+        work = Work(
+            name=campaign.name,
+            priority=priority_for_slots(campaign),
+            pools=queue.pools,
+            places=min(places.tasks or max(tasks + runs, 1), queue.max_running),
+            width=places.width,
+            tasks=tasks,
+            run_s=run_s,
+            spread=spread,
+            running_s=runs * sum(lefts_s) / max(len(lefts_s), 1),
+            last_s=max([*lefts_s, *rests_s], default=0),
+            pace=None
+            if bytes_per_s is None
+            else bytes_per_s / max((tasks + runs / 2) * (task_bytes + 1), 1),
+        )
+        return self._with_tape(look, queue, work) if campaign.reads_tape else work
+
+    def _left_s(
+        self, queue: TaskQueue, input_bytes: int, started: float, run_s: float, task_bytes: float
+    ) -> float:
+        """Return what a running task still needs. One that is late needs a part of its age."""
+        age_s = 0 if started == NOT_STARTED else self._context.now - started
+        usual_s = queue.times.mean_for(task_bytes)
+        due_s = run_s * queue.times.mean_for(input_bytes) / usual_s if usual_s else run_s
+        return max(due_s - age_s, age_s / 5)
+
+    def _with_tape(self, look: Look, queue: TaskQueue, work: Work) -> Work:
+        (staged_bytes, coming_bytes), tape = self._on_disk(queue), self._tape
+        left_bytes = _left_bytes(queue) * queue.distinct
+        is_linked = not queue.single and left_bytes > self._of.buffer.room_bytes
+        work = replace(work, task_bytes=queue.task_bytes * queue.times.bulk, is_linked=is_linked)
+        if not (tape and _lacks_files(queue)):
+            return work
+        cartridges = np.fromiter(look.cartridges_left(queue) or (), np.int64)
+        unordered_bytes = max(left_bytes + queue.held_bytes - staged_bytes - coming_bytes, 0)
+        each_bytes = unordered_bytes / max(len(cartridges), 1)
+        files = each_bytes * len(look.catalog.files) / max(look.catalog.files.total_bytes, 1)
+        sizes = np.full(len(cartridges), each_bytes)
+        tape_s, reading_s = tape.times(cartridges, sizes, min(max(files, 1), USUAL_RUNS))
+        visits = [it for it in self._of.visits.open.values() if it.pending] if coming_bytes else []
+        if visits and (timing := self._of.timing):
+            ordered_s = (
+                min(coming_bytes, max(it.pending_bytes for it in visits)) / timing.drive_bytes_per_s
+            )
+            all_s = coming_bytes / timing.drive_bytes_per_s / sum(tape.drives)
+            tape_s[visits[0].library.number] += all_s
+            mounting_s = 0 if all(it.mounted for it in visits) else tape.mount_s()
+            reading_s = max(reading_s + all_s, ordered_s + mounting_s)
+        first_s = 0 if queue.at_work else min(tape.mount_s(), reading_s)
+        return replace(work, tape_s=tape_s, reading_s=reading_s, first_s=first_s)
+
+    def _unformed(self, queue: TaskQueue) -> int:
+        """Return the tasks that a step has yet to form, if it goes on as it has."""
+        if not ((step := queue.campaign.step) and queue.campaign.facts.growing):
+            return 0
+        parent = self._of.queues.all[step.parent.id]
+        done = parent.campaign.facts.counts[TaskState.COMMITTED]
+        return round(step.keys * (parent.open_tasks + self._unformed(parent)) / max(done, 1))
+
+    def crew(self) -> Crew:
+        workers = (it for pool in self._of.workforce.pools.values() for it in pool.workers.values())
+        self._crew = self._crew or Crew(workers, self._context.catalog.site.drained_hosts)
+        return self._crew
+
+    def places(self, queue: TaskQueue) -> Places:
+        """Return how many of its tasks can run at once, on average."""
+        slots = self.measures.slots(queue)
+        if not queue.has_needs:
+            return Places(slots)
+        tasks, width = self.crew().places(queue.pools, queue.needs)
+        return Places(slots * min(tasks / max(queue.slots, 1), 1), width)
+
+
+def out_of_reach(look: Look, queue: TaskQueue) -> str:
+    """Return why some of a campaign's files cannot be read now, if that is so."""
+    if outage := part_outage(look, queue):
+        return outage.why().message
+    closed = look.barred | look.of.libraries.out
+    if needed := closed and closed & (look.cartridges_left(queue) or set()):
+        return f"it needs {look.catalog.files.cartridge_names[min(needed)]}, which is held"
+    return ""
+
+
+def _lacks_files(queue: TaskQueue) -> bool:
+    return queue.open_tasks > len(queue.runs) + queue.ready_tasks() + len(queue.resting)
+
+
+def _uncommitted_bytes(queue: TaskQueue) -> int:
+    facts = queue.campaign.facts
+    return facts.input_bytes - facts.committed_input_bytes
+
+
+def _left_bytes(queue: TaskQueue) -> float:
+    """Return the input of its open tasks, taking them to be like all that have not committed."""
+    uncommitted = max(queue.campaign.tasks.count - committed(queue), 1)
+    return _uncommitted_bytes(queue) * queue.open_tasks / uncommitted
+
+
+def _run_times(queue: TaskQueue, task_bytes: float) -> tuple[float, float]:
+    """Return for how long such a task holds a slot, failures included, and the spread of that."""
+    times, run_s = queue.times, queue.mean_run_s() or 0
+    if len(times.samples) < MIN_SAMPLES or not times.mean_s:
+        return run_s, USUAL_SPREAD
+    size, seconds = times.columns()
+    command_s = seconds.sum() / (size + 1).sum() * times.done_bytes
+    overhead = min(max(times.slot_s / max(command_s, 1e-9), 1), 2)
+    return overhead * times.mean_for(task_bytes), min(float(np.log(seconds + 1e-9).std()), 1)

@@ -10,14 +10,17 @@ from typing import Literal
 
 import numpy as np
 
+from carousel.core.blocks import kinds
 from carousel.core.blocks.libraries import outage
 from carousel.core.blocks.look import Look, Observed
 from carousel.core.blocks.stalls import Stalls, committed
+from carousel.core.blocks.waits import Wait
 from carousel.core.buffer.store import ORDERED
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.forecast.forecaster import Forecaster
+from carousel.core.forecast.model import End
 from carousel.core.interface import Job
 from carousel.core.outputs.deletion import scope
 from carousel.core.peers.node import LiveNode
@@ -27,7 +30,6 @@ from carousel.core.recall.libraries import Library
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
 from carousel.core.views.groups import GroupFigures
 from carousel.core.views.peers import tape_services
-from carousel.core.views.unknowns import why_unknown
 from carousel.core.views.wanted import WantedSlots
 from carousel.protocol import status as s
 from carousel.protocol.base import first_id
@@ -37,6 +39,7 @@ from carousel.units import count, duration, moment, size
 RATE_MARKS = 32  # rates are taken over this many rounds: about eight run times
 MAX_HUNGRY = 100  # campaigns by which a free slot is judged to be starved
 MAX_CHARTED = 100  # campaigns in a sample
+CAMPAIGNS_PER_CHART_S = 1_000  # their choice stands a second for so many unfinished ones
 MAX_READERS_SAMPLED = 256  # of one file, to see which campaigns claim it
 # Counting the buffer by campaign takes time in proportion to its files, so a count stands for a
 # second for each this many.
@@ -71,10 +74,11 @@ class Figures:
         self._counted_beside = False  # somebody calls `slow_count`
         self._order: Ints = np.zeros(0, np.int64)  # of the cartridges on the map
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
+        self._chart: tuple[float, dict[int, Campaign]] = (-np.inf, {})  # until when it stands
         self._groups = GroupFigures(context, scheduler)
         self._wanted = WantedSlots(context, scheduler)
         self.stalls = Stalls(context, scheduler)
-        self.forecaster = Forecaster(context, scheduler)
+        self.forecaster = Forecaster(context, scheduler, self._on_disk)
         self.mark()
 
     def mark(self) -> None:
@@ -156,11 +160,15 @@ class Figures:
 
     def _charted(self) -> dict[int, Campaign]:
         """Return the largest unfinished campaigns, and the latest others if there is room."""
-        catalog = self._catalog
+        catalog, now = self._catalog, self._context.now
+        if now < self._chart[0]:
+            return self._chart[1]
         sizes = [(-it.tasks.count, number) for number, it in catalog.unfinished.items()]
         chosen = dict.fromkeys(number for _, number in heapq.nsmallest(MAX_CHARTED, sizes))
         chosen |= dict.fromkeys(it.id for it in reversed(catalog.campaigns[-MAX_CHARTED:]))
-        return {number: catalog.campaigns[number] for number in sorted(islice(chosen, MAX_CHARTED))}
+        found = {it: catalog.campaigns[it] for it in sorted(islice(chosen, MAX_CHARTED))}
+        self._chart = now + len(sizes) // CAMPAIGNS_PER_CHART_S, found
+        return found
 
     def cartridge_map(self) -> s.CartridgeMap:
         files, left = self._catalog.files, self._of.recall.bytes_left()
@@ -337,23 +345,21 @@ class Figures:
         done, is_new = committed(queue), queue.campaign.facts.declared.at >= self._marks[0].at
         return self._rate(done, 0 if is_new else next(seen, done))
 
-    def forecast(self, look: Look, queue: TaskQueue, why: s.Why) -> tuple[float | None, str]:
-        """Return when a campaign that advances will end, or else why that is not known."""
-        if not (
-            why.limit in s.ORDINARY_LIMITS and queue.live and (queue.open_tasks or queue.forming)
-        ):
-            return None, why.message
+    def _on_disk(self, queue: TaskQueue) -> tuple[int, int]:
+        staged_bytes = self._count.staged_by_campaign.get(queue.id, 0)
+        return staged_bytes, self._count.by_campaign.get(queue.id, 0) - staged_bytes
+
+    def forecast(self, look: Look, queue: TaskQueue, wait: Wait) -> End | str:
+        """Return the campaign's end, or why that is not known. "" stands for its block."""
+        block, has_work = wait.block, queue.live and (queue.open_tasks or queue.forming)
+        is_odd = block.kind.limit not in (*s.ORDINARY_LIMITS, "campaign")
+        if wait.stalled or wait.causes or block.needs_person or is_odd or not has_work:
+            return ""
+        if block.kind is kinds.SHARER_STANDS:
+            return ""
         if self._settling():
-            return None, "the leader is new, and has yet to hear from every node"
-        unknown, end_at = (
-            why_unknown(look, self.forecaster, queue),
-            self.forecaster.end_at(queue.id),
-        )
-        if unknown or end_at is None:
-            return None, unknown or why.message
-        run_s = queue.mean_run_s() or 0
-        retries = [rest.until + run_s for rest in queue.resting.values() if rest.until < np.inf]
-        return max([end_at, *retries]), ""
+            return "the leader is new, and has yet to hear from every node"
+        return self.forecaster.end(look, queue)
 
     def _buffer(self, count: _Count) -> s.BufferStatus:
         buffer, now = self._of.buffer, self._context.now

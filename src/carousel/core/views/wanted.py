@@ -12,6 +12,7 @@ from carousel.core.tasks.attempts import Pool, StartLimit, TaskQueue, Worker
 from carousel.core.views.groups import CAMPAIGNS_PER_COUNT_S
 from carousel.protocol.worker import Resources
 
+CAMPAIGNS_PER_CALL = 500
 LEAST_WORK_S = 60  # a campaign wants no more slots than it could keep busy for so long
 
 
@@ -19,19 +20,27 @@ class WantedSlots:
     def __init__(self, context: Context, of: Observed) -> None:
         self._context, self._of = context, of
         self._slots: dict[str, int] = {}
+        self._due: list[TaskQueue] = []  # in the count that is under way
+        self._waiting = Counter[tuple[frozenset[str], Resources]]()
         self._until = context.now
 
     def by_pool(self, claimed: dict[int, int], staged: dict[int, int]) -> dict[str, int]:
-        """Return the counts. The arguments have each campaign's bytes in the buffer."""
+        """Return the counts. The arguments have each campaign's bytes in the buffer.
+
+        A crowd is counted over several calls, which meanwhile return the last count.
+        """
         now, pools = self._context.now, self._of.workforce.pools
-        if now >= self._until:
-            queues = self._counted(claimed)
-            waiting = Counter[tuple[frozenset[str], Resources]]()
-            for number, queue in queues.items():
-                coming_bytes = claimed.get(number, 0) - staged.get(number, 0)
-                waiting[queue.pools, queue.needs] += self._waiting_tasks(queue, coming_bytes)
-            self._slots = {name: _wanted(pool, waiting) for name, pool in pools.items()}
-            self._until = now + len(queues) // CAMPAIGNS_PER_COUNT_S
+        if not self._due:
+            if now < self._until:
+                return self._slots
+            self._due, self._waiting = list(self._counted(claimed).values()), Counter()
+            self._until = now + len(self._due) // CAMPAIGNS_PER_COUNT_S
+        for queue in self._due[-CAMPAIGNS_PER_CALL:]:
+            coming_bytes = claimed.get(queue.id, 0) - staged.get(queue.id, 0)
+            self._waiting[queue.pools, queue.needs] += self._waiting_tasks(queue, coming_bytes)
+        del self._due[-CAMPAIGNS_PER_CALL:]
+        if not self._due:
+            self._slots = {name: _wanted(pool, self._waiting) for name, pool in pools.items()}
         return self._slots
 
     def _counted(self, claimed: dict[int, int]) -> dict[int, TaskQueue]:

@@ -1,4 +1,4 @@
-"""When a request will end: from its own mounts and run times, and from the stops that go first."""
+"""When a request will have its files. It goes with `sweep_report.py`, which alone calls it."""
 
 import math
 
@@ -37,12 +37,3 @@ def _part_s(
     before = sum([min(count, own) for count in requests.stops.counts.values()]) - mounts
     before = max(min(before, requests.stops.counts_in[library] - mounts), 0)
     return visit_s * math.ceil((mounts + before / 2) / max(of.admission.drives_in(library), 1))
-
-
-def wait_s(of: Parts, queue: TaskQueue, at_once: float) -> float | None:
-    """Return the time until its last commit, if its run times are known too."""
-    staged_s, run_s = tape_s(of, queue), queue.mean_run_s()
-    if staged_s is None or run_s is None or not queue.slots:
-        return None
-    rounds = math.ceil(queue.open_tasks / max(round(at_once), 1))
-    return max(staged_s + run_s, rounds * run_s)
