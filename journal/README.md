@@ -240,3 +240,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [open-data-channel](open-data-channel.md) | The open data channel |
 | [keep-for-started](keep-for-started.md) | `keep_for = "started"` in the product |
 | [memory-passes](memory-passes.md) | Passes over memory |
+| [forecast-from-shares](forecast-from-shares.md) | A forecast from measured paces |

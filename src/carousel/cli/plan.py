@@ -18,7 +18,6 @@ from carousel.protocol.tape import MAIN, cartridges_text
 from carousel.units import count, duration, parse_size, size
 
 OFFLINE = "With no cluster"
-ANY_POOL = "any"
 MAX_DRIVES = 10_000
 LAST_DATE = datetime(9999, 1, 1, tzinfo=UTC).timestamp()
 
@@ -109,16 +108,12 @@ def _from_files(
     """The last of `campaigns` is the new one. All pools are taken to be one."""
     import dataclasses
 
-    import numpy as np
     from msgspec.structs import replace
 
     from carousel.core.catalog.bulk import FileBatch, TaskBatch
     from carousel.core.catalog.datasets import Datasets
     from carousel.core.forecast import step_proposal
-    from carousel.core.forecast.model import Site
-    from carousel.core.forecast.proposal import Picture, forecast
-    from carousel.core.forecast.tape_times import Tape
-    from carousel.core.plan.demand import Demand
+    from carousel.core.forecast.proposal import forecast, of_files
     from carousel.core.steps import raw
     from carousel.inputs import campaign, comparison, inventory, resolve
     from carousel.inputs.archive import Archive
@@ -128,25 +123,7 @@ def _from_files(
     read = [campaign.read(toml) for toml in campaigns]
     table = comparison.placed(inventory.read(path), Shape({MAIN: library}))
     files, archive = FileBatch(table), Archive.of(table)
-    shares = (buffer_bytes or int(files.size.sum()),)
-    demand = Demand(
-        [],
-        files.size,
-        files.first.cartridge,
-        files.first.position,
-        shares,
-        library.drives,
-        names=files.first.names,
-    )
-    cartridges = len(files.first.names)
-    tape = Tape(
-        [timing_of(library)],
-        [library.drives],
-        np.zeros(cartridges, np.int32),
-        files.size.sum() / cartridges,
-    )
-    site = Site([], np.zeros(1), {ANY_POOL: slots}, shares[0])
-    picture = Picture(time.time(), site, tape, demand, files.names.__getitem__)
+    picture = of_files(time.time(), files, timing_of(library), library.drives, buffer_bytes, slots)
     supplies: dict[str, step_proposal.Supply] = {}
     on_tape, datasets = dict[str, TaskBatch](), Datasets()
     datasets.extend(files.datasets)

@@ -13,7 +13,7 @@ import numpy as np
 
 from carousel.core.blocks.look import Look
 from carousel.core.buffer.room import under_limit
-from carousel.core.catalog.bulk import TaskBatch, among
+from carousel.core.catalog.bulk import FileBatch, TaskBatch, among
 from carousel.core.catalog.records import TaskState
 from carousel.core.forecast.crew import UNKNOWN, Crew, Places
 from carousel.core.forecast.forecaster import Forecaster
@@ -26,7 +26,7 @@ from carousel.core.tasks.readers import WIDE_READERS
 from carousel.errors import BadInput, Conflict, Unavailable
 from carousel.protocol.commands import CampaignSpec, is_external
 from carousel.protocol.forecast import Forecast, Neighbour
-from carousel.protocol.tape import count_places
+from carousel.protocol.tape import Timing, count_places
 from carousel.protocol.worker import LEASE_POOL, Resources, lease_pool
 from carousel.units import duration
 
@@ -99,6 +99,20 @@ def _needed(picture: Picture, files: Ints) -> dict[str, Ints]:
 def detached(picture: Picture, tasks: TaskBatch) -> Picture:
     """Return the picture in a form that pickles, for these tasks alone. A thread may call this."""
     return replace(picture, sharers=[partial(_among, _needed(picture, distinct(tasks.inputs)))])
+
+
+def of_files(
+    at: float, files: FileBatch, timing: Timing, drives: int, buffer_bytes: int | None, slots: int
+) -> Picture:
+    """Return a site with no campaign, one library and one pool. By default its buffer holds all."""
+    first, total_bytes = files.first, int(files.size.sum())
+    shares, cartridges = (buffer_bytes or total_bytes,), len(first.names)
+    demand = Demand(
+        [], files.size, first.cartridge, first.position, shares, drives, names=first.names
+    )
+    tape = Tape([timing], [drives], np.zeros(cartridges, np.int32), total_bytes / cartridges)
+    site = Site([], np.zeros(1), {"any": slots}, shares[0])
+    return Picture(at, site, tape, demand, files.names.__getitem__)
 
 
 def of_cluster(look: Look, forecaster: Forecaster, name: str) -> Picture:
