@@ -56,6 +56,7 @@ class Scheduler(Observed):
         if self.steering:
             replanner = cast(Replanner[PromisingEntrance], self.replanner)
             parts, idle_bytes = (self.buffer, self.queues, self.media), self.holdups.idle_bytes
+            self.blame.watch_reads(self.steering.gets_no_reads)
             self.recall = SteeringReport(context, parts, self.steering, replanner, idle_bytes)
         else:
             self.recall = SweepReport(context, self, self.figures.stalls)
@@ -342,7 +343,7 @@ class Scheduler(Observed):
 
     def _rank(self) -> None:
         if self.steering:
-            self.steering.share_slots()
+            self.steering.slots.share()
         else:
             self.admission.outlook.rank_steps()
 
@@ -520,7 +521,7 @@ class Scheduler(Observed):
         if record.phase == Phase.ACTIVE:
             self.queues.start(queue)
             self.queues.scan([queue])
-            if queue.id not in self.queues.requests and not self.steering:
+            if queue.campaign.step if self.steering else queue.id not in self.queues.requests:
                 self._rank()
             self._relist([queue])
             queue.probe_at(record.at)

@@ -153,7 +153,7 @@ def test_a_spare_that_waits_for_its_turn_is_kept_if_the_other_copy_is_lost():
 
 def test_ready_tasks_that_have_lost_their_inputs_are_not_all_dropped_in_one_step(monkeypatch):
     monkeypatch.setattr(dispatch, "MAX_ASSIGNED_PER_STEP", 10)
-    site = full_site(shares=(10 * FILES, 0, 0))
+    site = full_site(shares=(30 * FILES, 0, 0))
     taken = most_in_a_step(site, monkeypatch, TaskQueues, "take", lambda _, __, most: most)
     site.wait(site.runs[0].start_s + 19_999 - site.now)
     site.nodes.storage["s1"].kill(site.now)
@@ -161,6 +161,7 @@ def test_ready_tasks_that_have_lost_their_inputs_are_not_all_dropped_in_one_step
     assert not site.engine.scheduler.queues.all[0].ready_tasks() and taken() <= 12
 
 
+@pytest.mark.old_scheduler
 def test_tasks_that_come_due_together_start_over_several_steps(monkeypatch):
     monkeypatch.setattr(starter, "MAX_AT_ONCE", 3)
     site = Site(tidy(FILES), shares=[10 * FILES] * 3, pools={"grid": (1, 1)}, portions=PORTIONS)

@@ -373,16 +373,17 @@ def bad_host_and_five_campaigns():
     return site, worker, site.engine.scheduler.workforce.hosts[worker.host].barred
 
 
-def test_a_host_s_first_bar_from_a_campaign_is_short_whatever_others_have_barred_it():
+def test_a_host_s_first_bar_from_a_campaign_is_short_whatever_others_have_barred_it(monkeypatch):
     site, _, bars = bad_host_and_five_campaigns()
-    first_s = {}
+    first_s, bar = {}, site.engine.scheduler.blame._bar
 
-    def all_have_barred_it():
-        for campaign, until in bars.items():
-            first_s.setdefault(campaign, until - site.now)
-        return len(first_s) == 5
+    def noted_bar(queue, host):
+        """A breaker that trips may lift a bar within the step that set it."""
+        bar(queue, host)
+        first_s.setdefault(queue.id, bars[queue.id] - site.now)
 
-    site.until(all_have_barred_it)
+    monkeypatch.setattr(site.engine.scheduler.blame, "_bar", noted_bar)
+    site.until(lambda: len(first_s) == 5)
     assert list(first_s.values()) == pytest.approx([PATIENCE_RUNS * 20] * 5)
 
 

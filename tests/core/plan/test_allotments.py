@@ -4,6 +4,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from carousel.core.scheduler import Scheduler
 from carousel.sim import scenario, world
 from carousel.sim.scenario import Event
@@ -146,6 +148,7 @@ def test_a_site_with_two_slots_keeps_them_busy():
     assert site.ends["all"] < 1.02 * 400 * 100 / 2
 
 
+@pytest.mark.old_scheduler
 def test_a_visit_that_outlasts_its_campaign_keeps_its_reads_on_order():
     site = Site(tidy(600, 600), (300, 300, 300), drives=1)
     site.offer("short", each(range(20)))

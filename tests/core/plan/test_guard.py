@@ -194,7 +194,7 @@ def test_a_campaign_that_only_the_order_of_the_tape_fits_finishes_through_faults
     rng.shuffle(tasks)
     site = Site(inventory((np.argsort(files) // 40).tolist()), shares=(60,) * 4, drives=3)
     site.submit("shuffled", tasks)
-    assert site.status("shuffled").state == "running" and site.engine.scheduler.admission.guard
+    assert site.status("shuffled").state == "running" and site.engine.scheduler.guarded.guard
     for node in site.nodes.storage.values():
         site.wait(rng.uniform(100, 1_000))
         node.kill(site.now)

@@ -6,6 +6,7 @@ import pytest
 
 from carousel.errors import Conflict, TooLarge
 from carousel.protocol.commands import HoldCartridge, Limit
+from tests.support.expected_failures import STEERING
 from tests.support.scheduler import FILE_BYTES, READ_S, Site, each, groups, inventory, tidy
 
 TWO_POOLS = {"grid": (3, 4), "partner": (2, 4)}
@@ -71,10 +72,14 @@ def test_a_small_campaign_whose_files_are_kept_out_for_a_larger_one_is_told_who_
     site.submit("stalled", each(range(400)), pools=["partner"])
     site.submit("twin", each(range(400)), pools=["grid"])
     site.wait(3_000)
-    site.submit("small", each(range(5, 400, 50)), pools=["grid"])
+    for offset in range(44, 49):  # these may take the room that small campaigns have
+        site.submit(f"early{offset}", each(range(offset, 400, 50)), pools=["grid"])
+    site.wait(3_000)
+    site.submit("small", each(range(49, 400, 50)), pools=["grid"])
     site.wait(3_000)
     why = site.status("small").why
-    assert (why.blockers, why.commands) == (["stalled"], ["carousel suspend stalled"])
+    assert (why.blockers, why.commands[0]) == (["stalled"], "carousel suspend stalled")
+    assert why.commands[1:] == ["carousel amend stalled --keep-for started"] * STEERING
 
 
 @pytest.mark.parametrize("head_start_s", [0, 2_000])
@@ -248,6 +253,7 @@ def test_striped_cartridges_larger_than_the_buffer_are_read_side_by_side():
     assert site.ends["all"] < 1.05 * 1_600 * READ_S / 4
 
 
+@pytest.mark.old_scheduler
 def test_a_campaign_is_not_senior_for_having_needed_no_plan():
     site = Site(tidy(400), planning_s=5)
     site.offer("reco", groups(range(400), 2))

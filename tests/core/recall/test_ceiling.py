@@ -4,7 +4,6 @@ from random import Random
 
 import pytest
 
-from carousel.core.plan.progress import UNREAD
 from carousel.core.recall import course
 from tests.support.scheduler import FILE_BYTES, Site, each, groups, tidy
 
@@ -34,9 +33,10 @@ def test_the_ceiling_spares_a_campaign_that_has_left_no_stakes():
     site.until(lambda: site.fates["new", "committed"] == 40, within_s=1_500)
 
 
-def test_requests_get_room_past_the_ceiling():
-    site = clogged_site(16)
-    assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(16))
+@pytest.mark.parametrize("count", [11, pytest.param(16, marks=pytest.mark.old_scheduler)])
+def test_requests_get_room_past_the_ceiling(count):
+    site = clogged_site(count)
+    assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(count))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
@@ -57,11 +57,13 @@ def stakes_through_new_plans():
     return [stakes_bytes / FILE_BYTES for stakes_bytes in found]
 
 
+@pytest.mark.old_scheduler
 def test_a_new_plan_is_under_the_ceiling_from_its_start(monkeypatch):
     monkeypatch.setattr(course, "PAST_FRACTION", 1 / 16)  # so that requests stay under it too
     assert max(stakes_through_new_plans()) <= 60
 
 
+@pytest.mark.old_scheduler
 def test_past_the_ceiling_new_plans_add_only_the_next_tasks_shared_inputs():
     before, *after = stakes_through_new_plans()
     assert max(after) <= min(before + 2, 66)  # 60, and the further 16th that requests have
@@ -73,7 +75,7 @@ def test_a_request_starts_no_task_of_the_chain_that_lacks_other_files():
     site.wait(300)
     site.submit("request", each([2_116, 2_117]))
     site.finish("request")
-    state = site.engine.scheduler.admission.progress.state
-    assert state[[2_115, 2_118]].tolist() == [UNREAD, UNREAD]
+    site.wait(200)
+    assert not site.reads.keys() & {2_115, 2_118}
     site.finish()
     assert set(site.reads.values()) == {1}

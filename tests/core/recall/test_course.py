@@ -9,7 +9,5 @@ def test_a_new_plan_does_not_take_running_tasks_inputs_for_stakes():
     site.wait(1_000)
     mounts = len(site.mounts)
     site.submit("other", each(range(1_950, 2_000)))
-    site.wait(1)
-    assert not site.engine.scheduler.admission.progress.debts
-    site.wait(1_000)
+    site.wait(1_001)
     assert len(site.mounts) - mounts <= 12

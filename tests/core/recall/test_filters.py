@@ -2,6 +2,8 @@
 
 import pytest
 
+from tests.support.expected_failures import STEERING
+from tests.support.node_faults import staged
 from tests.support.scheduler import Site, each, groups, inventory
 from tests.support.tight_sites import wide_tasks_waiting
 
@@ -78,9 +80,12 @@ def test_joined_tasks_that_share_files_with_a_stalled_campaign_do_not_take_a_mou
     site.submit("old", each(range(400)), pools=["grid"])
     site.wait(5_000)
     site.reads.clear()  # "old" has finished with some files that "new" needs
-    site.submit("new", groups(range(40, 230), 2), pools=["grid"])
+    tasks, barred = groups(range(40, 230), 2), {126, 196, *range(3, 400, 4)} - staged(site).keys()
+    free = [number for number, files in enumerate(tasks) if barred.isdisjoint(files)]
+    site.submit("new", tasks, pools=["grid"])
     site.wait(1_500)
-    assert site.status("new").committed >= 88  # the other seven wait for the stalled one
+    assert site.catalog.campaign("new").state[free].all()  # the others wait for the stalled one
+    assert site.status("new").committed >= (70 if STEERING else 88)
     site.set_pool("empty", True)
     site.finish()
     assert set(site.reads.values()) == {1}

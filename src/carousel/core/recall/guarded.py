@@ -104,6 +104,10 @@ class Guarded(ABC):
         """Return whether a drain keeps the file on tape."""
         return True
 
+    def joined_bytes(self) -> int:
+        """Return what the buffer holds of the files that a drain waits for, if not of all files."""
+        return 0
+
     def wants_a_plan(self) -> bool:
         return False
 

@@ -47,6 +47,7 @@ class Obstacles(NamedTuple):
     joined_tasks: int  # of those; a large campaign with one input a task would hide their fall
     used_bytes: int
     absent_peers: int
+    joined_bytes: int  # of those in use; campaigns that a drain spares would hide their fall
 
 
 class _Begun(NamedTuple):
@@ -289,6 +290,7 @@ class Replanner(Generic[E]):
             sum([queue.open_tasks for queue in self._queues.swept.values() if not queue.single]),
             self._buffer.used_bytes,
             sum([node.away for node in self._context.nodes]) + (not self._copies_known),
+            self._admission.joined_bytes(),
         )
 
     def _obstacles_shrank(self) -> bool:
@@ -300,6 +302,8 @@ class Replanner(Generic[E]):
         now, quiet = self._count_obstacles(), self._admission.quiet
         if not (quiet or (self._admission.frozen and not self._admission.exempt)):
             now = now._replace(used_bytes=self._obstacles.used_bytes)
+        if not self._admission.frozen:
+            now = now._replace(joined_bytes=self._obstacles.joined_bytes)
         fraction = 1 if quiet else 1 - RETRY_FRACTION
         return any(left < fraction * was for left, was in zip(now, self._obstacles, strict=True))
 

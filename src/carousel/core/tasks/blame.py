@@ -20,7 +20,7 @@ would read for that campaign as for a healthy one.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from functools import cache
 
@@ -86,6 +86,7 @@ class Blame:
     def __init__(self, context: Context, queues: TaskQueues, mover: Mover) -> None:
         self._context, self._queues, self._mover = context, queues, mover
         self.workforce = Workforce(context, queues, self._ended, self._died)
+        self._gets_no_reads: Callable[[TaskQueue], bool] = lambda queue: False
         self.doubts: dict[int, dict[int, list[Doubt]]] = {}  # by campaign, then by task
         self._failures: list[r.Failure] = []
         self._hopeless: list[tuple[TaskQueue, int, str]] = []  # tasks to give up, and why
@@ -274,6 +275,10 @@ class Blame:
             accused.clear()
         accused -= {t for t in accused if state[t] or not (queue.place_at[t] or t in queue.runs)}
 
+    def watch_reads(self, gets_no_reads: Callable[[TaskQueue], bool]) -> None:
+        """Tape counts as idle for a campaign of which this holds, though it reads for others."""
+        self._gets_no_reads = gets_no_reads
+
     def due_at(self, *, tape_idle: bool) -> float:
         """When `review` has work that no campaign's run time is a measure for."""
         queues = self._queues
@@ -287,7 +292,9 @@ class Blame:
     def _nothing_to_learn(self, queue: TaskQueue, tape_idle: bool) -> bool:
         """The tasks themselves are then all there is to blame."""
         idle = not (queue.runs or queue.appeals) and queue.id not in self._queues.waiting
-        return idle and (tape_idle or queue.open_tasks <= len(queue.parked))
+        return idle and (
+            tape_idle or queue.open_tasks <= len(queue.parked) or self._gets_no_reads(queue)
+        )
 
     def reset(self, queue: TaskQueue) -> None:
         """The owner has mended the campaign: it starts with a clean sheet."""

@@ -4,7 +4,7 @@ A task with one input is open while its file is in the buffer, so only linked ca
 Nothing here is durable, or enters the proof: `recount` finds marks and pins from the buffer.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
@@ -21,6 +21,7 @@ from carousel.core.recall.steering.needs import OPEN, OUT, WAITING, Need, Party
 from carousel.core.tasks.queues import TaskQueues
 
 HUB_READERS, HUB = 16, 1 / 16  # a hub has so many unopened readers, with so much of the cap
+MANY_READERS = 2**10  # a file with more is never gone through together with its readers' inputs
 MAX_OWED_AGAIN = 2**14  # lost inputs of open tasks. If more are lost at once, their tasks close
 
 
@@ -236,6 +237,8 @@ class Books:
             claimants = self._claimants[file]
             readers = claimants.tasks
             for need, tasks in claimants.wide:
+                if len(tasks) > max(len(need.pins), MANY_READERS):
+                    tasks = distinct(_marked(need, self.booked_inputs(need)[1], WAITING))
                 readers = readers + [(need, task) for task in self._all_booked(need, tasks)]
             for need, task in readers:
                 inputs = need.queue.campaign.inputs(task)
@@ -441,6 +444,7 @@ class Books:
         waits = marks[tasks] == WAITING
         pins, counts = np.unique(files[waits], return_counts=True)
         new = dict(zip(pins.tolist(), counts.tolist(), strict=True))
+        new |= self._much_read_pins(need)
         for file in need.pins.keys() - new.keys():
             self._drop_pin(need, file)
         for file, count in new.items():
@@ -449,20 +453,38 @@ class Books:
             else:
                 self._add_pin(need, file, count)
         need.open_tasks = int(np.count_nonzero(marks == OPEN))
-        tasks, counts = np.unique(tasks[waits], return_counts=True)
-        offsets = campaign.tasks.offsets
-        for task in tasks[counts == offsets[tasks + 1] - offsets[tasks]].tolist():
+        for task in self._all_booked(need, distinct(tasks[waits])):
             self.open(need, task, need)
 
+    def _is_short(self, need: Need) -> bool:
+        """Return whether the campaign's list is quicker to go through than the buffer."""
+        inputs = need.queue.campaign.tasks.inputs
+        return len(inputs) <= 4 * len(self._buffer.by_file) + len(self.owed_on) + MANY_READERS
+
+    def _much_read_pins(self, need: Need) -> dict[int, int]:
+        """Return the unopened readers of each pin that `booked_inputs` leaves out."""
+        readers, found = self._queues.readers, Counter[int]()
+        if readers and not self._is_short(need):
+            files = np.r_[self._buffer.files(), self._debt_files()]
+            for file in files[readers.counts(files) > MANY_READERS].tolist():
+                for campaign, tasks in readers.views(file):
+                    if campaign == need.queue.id:
+                        found[file] += len(_marked(need, tasks, WAITING))
+        return +found
+
     def booked_inputs(self, need: Need) -> tuple[Ints, Ints]:
-        """Return each booked file that the campaign lists, once for each task, and those tasks."""
+        """Return each booked file that the campaign lists, once for each task, and those tasks.
+
+        From a long list, the files that have very many readers are left out.
+        """
         batch, readers = need.queue.campaign.tasks, self._queues.readers
-        if len(batch.inputs) <= 4 * len(self._buffer.by_file) + len(self.owed_on):
+        if self._is_short(need):
             booked = self._buffer.counted[batch.inputs]
             if self.owed_on:
                 booked |= np.isin(batch.inputs, self._debt_files())
             return batch.inputs[booked], batch.tasks_at(booked)
         files = np.r_[self._buffer.files(), self._debt_files()]
+        files = files[readers.counts(files) <= MANY_READERS] if readers else files
         found = (it[1:] for it in (readers.of(files) if readers else ()) if it[0] == need.queue.id)
         return next(found, (NO_FILES, NO_FILES))
 

@@ -36,6 +36,7 @@ class Party:
     share: float = 1
     campaigns: int = 0
     idle_bytes: float = 0  # the backlogs of its requests that are stalled or held
+    failed_bytes: float = 0  # of those, the backlogs of the requests whose tasks have failed
     lent_bytes: int = 0  # booked for its requests, and still in the buffer
     drives: int = 0
     quick_drives: int = 0  # of those, the drives of its quick campaigns
@@ -137,6 +138,7 @@ class Need:
     parked: int = 0  # of those, the drives that wait for room
     density: float = 1  # the part of the recent reads in its turns that were its own
     need_s: float = 0  # the time that it needs of all drives
+    load_s: float = 0  # what that adds to its party's need
     declared_s: float = 0  # its need when it arrived
     patience_s: float = 0
     haste_s: float = 0  # its patience, by the need that it declared

@@ -51,6 +51,8 @@ LADEN, LADEN_ALONE = 0.4, 0.75  # of the cap: a party's requests that stand; wit
 UNCOUNTED = 1 / 2  # of the cap: how far a new leader fills it before it knows the backlogs
 HELD = 1 / 3  # of the room that the others leave: the inputs of a campaign's held tasks
 RESERVES = 1 / 2  # of the cap: the most that is kept for the next tasks of healthy productions
+SICK = 1 / 4  # of the cap: once sick campaigns hold more, healthy ones are kept FEED to stream in
+CROWD = 8  # campaigns with a stop on one cartridge: further ones add ever fewer mounts
 FEW_READERS = 16  # of a pin, whose other inputs are looked at
 SAMPLED_TASKS, DRIFT = 512, 1 / 16  # a sample stands until so much of the unread bytes has gone
 MAX_FOLLOWED = 256  # tasks that are opened at a time in the line's order
@@ -79,6 +81,7 @@ class Room:
         self.accounts: dict[tuple[object, ...], Account] = {}  # of requests
         self.backlog_bytes = 0.0
         self.asked_at = -math.inf  # when the last request came
+        self.jammed_until = -math.inf  # till then, tasks with a file that no node has room for wait
         self.epoch = 0  # rises when a production comes or goes
         self.closed: frozenset[int] = frozenset()  # cartridges that cannot be read
         self.free_bytes = 0  # as of `begin_step`, less what has been booked since
@@ -113,45 +116,55 @@ class Room:
         self._is_idle = all(it.queue.stalled for it in needs.values() if it.stops)
         seen = self.busy | dict.fromkeys(needs[it] for it in running if it in needs)
         for need in seen:
-            need.account.backlog_bytes = need.party.idle_bytes = 0
+            need.account.backlog_bytes = need.party.idle_bytes = need.party.failed_bytes = 0
         self.busy = {need: None for need in seen if need.is_live and self._weigh(need)}
         backlog_bytes = sum([need.backlog_bytes for need in self.busy])  # may count a file twice
         self.backlog_bytes = min(backlog_bytes, self._buffer.used_bytes)
         self._working_bytes = sum([it.working_bytes for it in self.busy if not it.queue.stalled])
         books.unready_bytes = sum([need.unready_bytes for need in self.busy])
-        self._reserves = {need: its for need in self.productions if (its := self._reserve(need))}
+        self._reserves = self._count_reserves()
         self._reserved_bytes = sum(self._reserves.values())
 
-    def _reserve(self, need: Need) -> float:
-        """Return the room that is kept for a healthy production's largest task."""
-        if not (need.index and need.stops) or need.queue.stalled:
-            return 0
-        if need.refusal and need.refusal.cause in (Cause.SHARER, Cause.LIBRARY):
-            return 0
-        task_bytes = need.index.largest_bytes
-        held_bytes = need.opened_bytes - need.queue.held_bytes
-        fits = task_bytes <= self.free_bytes + self._books.unready_bytes + self._working_bytes
-        return max(task_bytes - held_bytes, 0) * fits
+    def _count_reserves(self) -> dict[Need, float]:
+        """Return the room that is kept for each healthy production: for its largest task, and
+        beside sick campaigns for its part of FEED, by what it has left to read.
+        """
+        cap, reserves = self._scale.cap_bytes, dict[Need, float]()
+        well = {it: it.unread_bytes for it in self.productions if self._could_go_on(it)}
+        sick_bytes = sum([it.backlog_bytes for it in self.busy if it.queue.standing])
+        part = min(FEED * cap / (sum(well.values()) + 1), 1) * (sick_bytes > SICK * cap)
+        most_bytes = self.free_bytes + self._books.unready_bytes + self._working_bytes
+        for need, unread_bytes in well.items():
+            task_bytes = need.index.largest_bytes if need.index else 0
+            held_bytes = need.opened_bytes - need.queue.held_bytes
+            if task_bytes <= most_bytes:
+                reserves[need] = max(max(task_bytes, part * unread_bytes) - held_bytes, 0)
+        return reserves
 
-    def _kept_from(self, need: Need) -> float:
+    def _could_go_on(self, need: Need) -> bool:
+        is_barred = need.refusal and need.refusal.cause in (Cause.SHARER, Cause.LIBRARY)
+        return bool(need.stops) and not (need.queue.stalled or is_barred)
+
+    def kept_from(self, need: Need) -> float:
         kept_bytes = self._reserved_bytes - self._reserves.get(need, 0)
         return min(kept_bytes, RESERVES * self._scale.cap_bytes)
 
     def _weigh(self, need: Need) -> bool:
         queue, task_bytes = need.queue, need.queue.task_bytes
-        unlisted = sum(map(len, queue.bulk))
+        unlisted = sum(map(len, queue.bulk)) + len(queue.parked)
         need.backlog_bytes = queue.pinned_bytes + unlisted * task_bytes + self._unfed_bytes(need)
         need.working_bytes = queue.running_bytes
         if not (need.ordered_bytes or need.owed):
             need.unready_bytes = 0
         elif need.linked:
-            ready = len(queue.runs) + queue.ready_tasks() + len(queue.resting)
+            ready = len(queue.runs) + queue.ready_tasks() + len(queue.resting) + len(queue.parked)
             need.unready_bytes = max((need.open_tasks - ready) * task_bytes - need.parent_bytes, 0)
         else:
             need.unready_bytes = need.ordered_bytes
         if need.is_request:
             need.account = self.account_of(need)
             need.party.idle_bytes += need.backlog_bytes * queue.standing
+            need.party.failed_bytes += need.backlog_bytes if queue.failing else queue.held_bytes
         need.account.backlog_bytes += need.backlog_bytes - queue.held_bytes * (not need.is_request)
         self.credit(need)
         return need.opened_bytes > 0 or bool(need.owed)
@@ -221,6 +234,11 @@ class Room:
             need.shared_part = float(sizes @ (owners > 1) / sizes.sum())
             need.own_part = float(sizes @ (1 / np.maximum(owners, 1)) / sizes.sum())
 
+    def shared_mounts(self, need: Need) -> float:
+        """Return about how many of a request's mounts a crowd on its cartridges needs anyway."""
+        stops = need.stops if need.is_request and len(need.stops) <= CROWD else ()
+        return sum([max(1 - CROWD / len(self._books.callers[it]), 0) for it in stops])
+
     # A campaign's own limits.
 
     def room_for(self, need: Need) -> float:
@@ -236,14 +254,20 @@ class Room:
         return need.opened_bytes + max(self._space_for(need), 0)
 
     def _space_for(self, need: Need) -> float:
-        free_bytes, guard = self.free_bytes - self._kept_from(need), self._guarded.guard
+        free_bytes, guard = self.free_bytes - self.kept_from(need), self._guarded.guard
         if guard and need.linked and self.line.width_bytes < NARROW * self._scale.cap_bytes:
             free_bytes = min(free_bytes, guard.headroom_bytes(free_bytes / 2))
         return free_bytes if need.is_request else self._window_left(need, free_bytes)
 
     def _waiting_bytes(self, need: Need) -> float:
         """Return the account's backlog. What is on its way to a stalled campaign will add to it."""
-        return need.account.backlog_bytes + need.unready_bytes * need.queue.stalled
+        return self._account(need).backlog_bytes + need.unready_bytes * need.queue.stalled
+
+    def _account(self, need: Need) -> Account:
+        """A request that holds no room is not weighed, and may have stalled since it came."""
+        if need.is_request and need not in self.busy:
+            need.account = self.account_of(need)
+        return need.account
 
     def _holds_too_much(self, need: Need) -> bool:
         held_bytes = need.queue.held_bytes
@@ -271,7 +295,7 @@ class Room:
     def is_backed_up(self, need: Need, part: float) -> bool:
         if self._holds_too_much(need):
             return True
-        if not (backlog_bytes := need.account.backlog_bytes) or self._may_prefetch(need):
+        if not (backlog_bytes := self._account(need).backlog_bytes) or self._may_prefetch(need):
             return False
         return backlog_bytes > part * self._backlog_limit(need) or need.queue.listed > MAX_READY
 
@@ -279,12 +303,19 @@ class Room:
         """Return whether tape has no other use, and all that the campaign lacks has ample room."""
         if not (self._is_idle and need.stops):
             return False
-        return self.free_bytes - need.unread_bytes >= (1 - PREFETCH) * self._scale.cap_bytes
+        most = LADEN if need.is_request else PREFETCH
+        return self.free_bytes - need.unread_bytes >= (1 - most) * self._scale.cap_bytes
 
     def is_laden(self, need: Need) -> bool:
-        """Return whether it is a request of a party whose sick requests hold all that they may."""
-        most = LADEN if self.productions else LADEN_ALONE
-        return need.is_request and need.party.idle_bytes > most * self._scale.cap_bytes
+        """Return whether it is a request of a party whose sick requests hold all that they may.
+
+        Paused or workerless requests say little of a request that can run, so that has more room.
+        """
+        party, cap = need.party, self._scale.cap_bytes
+        if not (need.is_request and party.idle_bytes > LADEN * cap):
+            return False
+        is_like = need.queue.standing or party.failed_bytes > LADEN * cap
+        return (is_like and bool(self.productions)) or party.idle_bytes > LADEN_ALONE * cap
 
     def standing_kin(self, need: Need) -> Iterator[Need]:
         """Yield the requests of its party that are stalled or held."""
@@ -335,6 +366,8 @@ class Room:
             return False
         if need.is_request and self._context.catalog.lends(other.queue.campaign):
             return True
+        if self.is_laden(other) and not need.is_request:
+            return False
         cap, pinned = self._scale.cap_bytes, self._books.pinned_bytes
         left, ceiling = min(self.shared_bytes(need), self.shared_bytes(other)), FITS
         if need.is_request and not need.queue.stalled:
@@ -370,7 +403,9 @@ class Room:
         idle_bytes += other.unready_bytes
         most = SPILL_BUSY if self.has_requests() or books.linked else SPILL
         return (
-            welcome.spills and (queue.standing or bool(queue.resting)) and idle_bytes < most * cap
+            welcome.spills
+            and (queue.standing or bool(queue.resting))
+            and idle_bytes + queue.task_bytes < most * cap
         )
 
     def find_sharer(self, need: Need, new: list[int], welcome: Welcome) -> Need | None:
@@ -438,6 +473,12 @@ class Room:
             self._files.size.item(file) > self._largest_bytes for file in files
         )
 
+    def _finds_no_gap(self, files: list[int]) -> bool:
+        if self._context.now >= self.jammed_until:
+            return False
+        largest_bytes = max(map(self._files.size.item, files))
+        return self._buffer.largest_gap_bytes < largest_bytes <= self._buffer.free_bytes
+
     def _is_granted(self, files: list[int]) -> bool:
         """Return whether the proof against gridlock allows for all of these files."""
         guarded, total_bytes = self._guarded, 0
@@ -459,7 +500,7 @@ class Room:
             free -= starved[1]
         if need.has_opened:  # its first task may take what is kept for others
             part = 1 if need.linked and self.head() == (need, task) else 1 / 2
-            free = min(free, max(self._space_for(need), part * (free - self._kept_from(need))))
+            free = min(free, max(self._space_for(need), part * (free - self.kept_from(need))))
         if size_bytes <= max(free, 0) and not self.is_full(need, 1):
             return False
         its_turn = not starved or starved[0] is need
@@ -474,7 +515,7 @@ class Room:
         books, size = self._books, self._files.size.item
         if not (new := books.unbooked(need.queue.campaign.inputs(task))):
             return None
-        if self._is_closed(new):
+        if self._is_closed(new) or self._finds_no_gap(new):
             return Refusal(Cause.LIBRARY, need)
         if self._lacks_room(need, task, sum(map(size, new))):
             return Refusal(Cause.ROOM, need)
@@ -485,11 +526,23 @@ class Room:
             if not need.is_request and (other := self._find_full(need, pins)):
                 return Refusal(Cause.ROOM, other)
             if not frees and (other := self._find_clogged(need, task, new)):
-                return Refusal(Cause.PINS, other)
+                return self._behind_the_pins(need, other, task) or Refusal(Cause.PINS, other)
             spare_bytes = self._scale.cap_bytes - self.line.width_bytes
             if self._ahead_bytes() + sum(map(size, pins)) > AHEAD_PART * spare_bytes:
                 return Refusal(Cause.TURN, need)
         return None if self._is_granted(new) else Refusal(Cause.TURN, need)
+
+    def _is_crowded(self, sharer: Need) -> bool:
+        """Return whether no more pins may be made by passing the tasks that a sharer holds up."""
+        most = SPILL_BUSY if sharer.queue.standing else IDLE
+        return self._books.pinned_bytes + self.backlog_bytes > most * self._scale.cap_bytes
+
+    def _behind_the_pins(self, need: Need, clogged: Need, task: int) -> Refusal | None:
+        """Return the sick sharer that keeps the campaign from freeing its pins, if there is one."""
+        first = need.order.first_unpassed(need.marks) if need is clogged and need.order else None
+        found = self.refusal(need, first[1], Welcome()) if first and first[1] != task else None
+        is_sick = found and found.cause is Cause.SHARER and found.whose.queue.standing
+        return found if found and is_sick and self._is_crowded(found.whose) else None
 
     def try_open(
         self, need: Need, task: int, sponsor: Need, welcome: Welcome, frees: bool = False
@@ -535,7 +588,7 @@ class Room:
                     return
                 entry = before
             if found:
-                is_crowded = self._books.pinned_bytes + self.backlog_bytes > IDLE * cap
+                is_crowded = self._is_crowded(found.whose)
                 if not (need.order and self._is_held_up(need, found)) or is_crowded:
                     return
                 if refusal.cause is Cause.TURN:

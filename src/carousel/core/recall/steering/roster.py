@@ -104,8 +104,8 @@ class Roster:
             need.priority = facts.priority
         if (party := self._shares.party_of(queue)) is not need.party:
             need.party.campaigns -= 1
-            need.party.need_s -= need.need_s
-            need.party, need.need_s = party, 0
+            need.party.need_s -= need.load_s
+            need.party, need.load_s = party, 0
             party.campaigns += 1
         site = self._context.catalog.site
         cap_bytes = min(self._context.settings.cap_bytes, site.buffer_limit_bytes or np.inf)

@@ -82,7 +82,9 @@ class Routes:
         if not (route := need.routes.get(library)) or (self.awaits_line and not need.is_request):
             return None
         if (need.has_opened or need.backlog_bytes) and not self._reading.may_sweep(need):
-            return Refusal(Cause.ROOM, need)
+            while need.is_request and route and not self._books.waiting_at(need, route[0]):
+                route.popleft()  # others have read its files there
+            return Refusal(Cause.ROOM, need) if route else None
         at, tries, found = 0, TRIES, None
         if library.obstacles.slowed:  # while every read fails, the visits are spread
             route.rotate(-int(len(route) * (math.sqrt(5) - 1) / 2))

@@ -33,7 +33,7 @@ class Scouts:
             spell = self._with_next(need, spell)
         cost_bytes = None if spell.scout is None else self._cost_bytes(need, spell.scout)
         left_bytes = max(cost_bytes or 0, LEFT_FRACTION * self._scale.cap_bytes)
-        has_room = room.free_bytes - (cost_bytes or 0) >= left_bytes
+        has_room = room.free_bytes - room.kept_from(need) - (cost_bytes or 0) >= left_bytes
         queue.scout_with(spell, has_room or not cost_bytes)
         if cost_bytes and has_room and spell.scout is not None:
             room.open(need, spell.scout, need, as_guest=True)

@@ -9,7 +9,6 @@ import numpy as np
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import ORDERED
 from carousel.core.catalog.bulk import among
-from carousel.core.catalog.claims import priority_for_slots
 from carousel.core.context import Context
 from carousel.core.plan.demand import Demand, Ints, Want, distinct
 from carousel.core.plan.guard import Fallback, Guard
@@ -34,7 +33,8 @@ from carousel.core.recall.steering.routes import Routes
 from carousel.core.recall.steering.scale import Scale
 from carousel.core.recall.steering.scouts import Scouts
 from carousel.core.recall.steering.shares import Shares
-from carousel.core.recall.steering.turns import MAX_LEVELS, URGENT, Turns
+from carousel.core.recall.steering.slots import Slots
+from carousel.core.recall.steering.turns import Turns
 from carousel.core.recall.visits import Visit, Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
@@ -43,6 +43,8 @@ from carousel.protocol.worker import Result
 
 WOKEN = 4  # campaigns without a turn that are tried again when room has come
 DRIFT = 1 / 64  # of the cap: steps are weighed again when so much has been read or committed
+JOINED_PER_S = 2**18  # the bytes on disk of a drain's files stand a second for so many files
+MAX_LISTED = 2**12  # inputs: the cartridges that a longer list has left are taken from its stops
 MAX_RESUMED = 2**14  # half-read tasks that a new leader opens again at once
 
 
@@ -68,6 +70,7 @@ class Steering(Guarded):
         self.roster = Roster(
             context, (queues, media), (books, room, turns, routes, shares, balance)
         )
+        self.slots = Slots(context, queues, (books, turns), scale)
         self._relief = Relief(context, media, books, room, scale)
         self._evictions = Evictions(context, (buffer, queues), (books, room), self)
         self._scouts = Scouts(self._files, books, room, scale)
@@ -75,10 +78,14 @@ class Steering(Guarded):
         books.wants_a_drive = self._wants_a_drive
         visits.on_arrival = books.arrived
         self._joined = np.zeros(0, np.int32)  # the files that the last plan's proof had to count
+        self._drain = self._joined, 0.0, 0  # those, until when their bytes stand, and the bytes
         self._places: object = self._where_files_are()
         self._tick_at = self._woken_at = self._rescued_at = -np.inf
         self._weighed_bytes = 0.0  # read and committed, when the steps were last weighed
         self._seen: object = None  # the room and the backlog, when sleepers were last woken
+        self._cap_bytes = 0  # at the last decision
+        self._epoch = 0  # the room's, when the slots were last shared
+        self._resting: set[int] = set()  # the cartridges that rested then
         self._is_stirred = True  # something that limits the visits has changed
         self._knows_backlogs = False  # a new leader has found the tasks that are ready
         self._is_resumed = False  # an earlier leader's half-read tasks are open again
@@ -126,6 +133,14 @@ class Steering(Guarded):
             return True
         at = int(self._joined.searchsorted(np.int32(file)))
         return at < len(self._joined) and self._joined.item(at) == file
+
+    def joined_bytes(self) -> int:
+        """A long list of files is gone through less often."""
+        joined, now = self._joined, self._context.now
+        if self._drain[0] is not joined or now >= self._drain[1]:
+            size_bytes = int(self._files.size[joined[self._buffer.counted[joined]]].sum())
+            self._drain = joined, now + len(joined) // JOINED_PER_S, size_bytes
+        return self._drain[2]
 
     @property
     def exempt(self) -> list[int]:
@@ -207,10 +222,17 @@ class Steering(Guarded):
         need, campaign = self.books.needs.get(queue.id), queue.campaign
         if not (need and need.index):
             return None if queue.open_tasks and queue.live else set()
-        if len(campaign.tasks.inputs) > self._context.settings.portions.files:
+        if len(campaign.tasks.inputs) > MAX_LISTED:
             return need.stops.keys() | need.owed.keys()
         files = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == 0))
         return set(self._media.cartridges(files[~self._buffer.counted[files]]).tolist())
+
+    def gets_no_reads(self, queue: TaskQueue) -> bool:
+        """Return whether the campaign's own backlog keeps all its other files on tape."""
+        need = self.books.needs.get(queue.id)
+        if not need or need.ordered_bytes or need.owed or need not in self.turns.sleeping:
+            return False
+        return bool(need.backlog_bytes) and need.refusal == (Cause.ROOM, need)
 
     # What happens elsewhere.
 
@@ -285,7 +307,7 @@ class Steering(Guarded):
         self._recount()
         if visits.changed:
             self.visitors.follow_the_visits()
-        if self.may_read and (books.needs or visits.open):
+        if self.may_read and (books.needs or visits.open or self._media.failing.entries):
             self._steer()
         self._recount()
 
@@ -329,10 +351,14 @@ class Steering(Guarded):
             self._is_stirred = False
             self._orders.begin_step()
             self._note_closed()
+            self._note_shrunk()
             self._routes.awaits_line = self.awaits_line()
             self._weigh_steps(is_tick)
             self.room.begin_step(knows_backlogs=self._knows_backlogs)
             self._pack()
+            if self._epoch != self.room.epoch:
+                self._epoch = self.room.epoch
+                self.slots.share()
             self._resume_half_read()
             if is_tick:
                 self._tick()
@@ -372,7 +398,8 @@ class Steering(Guarded):
         turns, now = self.turns, self._context.now
         if not turns.sleeping:
             return
-        most = None if self._is_stirred else WOKEN
+        resting, self._resting = self._resting, self._libraries.resting
+        most = None if self._is_stirred or resting - self._resting else WOKEN
         seen = self._buffer.used_bytes, self._queues.churn_bytes, len(self._visits.open)
         if most and (seen == self._seen or len(self._visits.feeding) >= self.drives):
             return
@@ -394,6 +421,14 @@ class Steering(Guarded):
             if files := [file for its in owed for file in its]:
                 books.unsure += books.drop_debts(files)
                 self._recount()
+
+    def _note_shrunk(self) -> None:
+        """Tasks that may be larger than what is left of the buffer give their room back."""
+        books, (was_bytes, self._cap_bytes) = self.books, (self._cap_bytes, self.scale.cap_bytes)
+        for need in list(books.linked) if self._cap_bytes < was_bytes else ():
+            if need.index and need.index.largest_bytes > self._cap_bytes:
+                books.unsure += books.drop_debts([f for its in need.owed.values() for f in its])
+        self._recount()
 
     def _resume_half_read(self) -> None:
         """Open again the tasks of which an earlier leader has read half or more."""
@@ -431,7 +466,7 @@ class Steering(Guarded):
         self._evictions.tick()
         self._drop_stalled_debts()
         self._relief.tick()
-        self.share_slots()
+        self.slots.share()
         if not self.books.unready_bytes and (head := room.head()):
             room.try_open(*head, head[0], Welcome())
 
@@ -464,18 +499,6 @@ class Steering(Guarded):
             if need.parent_bytes:
                 self.room.busy[need] = None
 
-    def share_slots(self) -> None:
-        """Weigh the campaigns that are at work by their priorities and deadlines."""
-        queues, needs = list(self._queues.running.values()), self.books.needs
-        priorities = [priority_for_slots(queue.campaign) for queue in queues]
-        levels = {level: number for number, level in enumerate(sorted(set(priorities)))}
-        for queue, priority in zip(queues, priorities, strict=True):
-            is_pressed = queue.id in needs and needs[queue.id].pressed
-            weight = float(
-                URGENT ** min(len(levels) if is_pressed else levels[priority], MAX_LEVELS)
-            )
-            self._queues.share_slots(queue.id, weight, weight, lasting=is_pressed)
-
     def _note_lack(self) -> None:
         mounts = self.visitors.mounts.values()
         reading = sum([bool(mount.visit.pending) and not mount.is_parked for mount in mounts])
@@ -499,6 +522,9 @@ class Steering(Guarded):
         if state == self._rescued and now < self._rescued_at + self.scale.hour_s:
             return
         self._rescued_at, self._rescued = now, state
+        if self.gapless in books.owed_on:  # its task has kept its campaign's others from opening
+            self.room.jammed_until = now + self.scale.hour_s
+            self.reconsider()
         if owed := list(books.owed_on):
             books.unsure += books.drop_debts(owed)
             self._recount()
@@ -507,7 +533,8 @@ class Steering(Guarded):
         for need, task in self._sure_tasks():
             inputs = need.queue.campaign.inputs(task)
             fits = sum(map(self._files.size.item, books.unbooked(inputs))) <= self.room.free_bytes
-            is_barred = self.room.find_sharer(need, books.unbooked(inputs), Welcome())
+            sharer = self.room.find_sharer(need, books.unbooked(inputs), Welcome())
+            is_barred = sharer or self.room.is_laden(need)
             if (
                 need.mark_at[task] == WAITING
                 and fits

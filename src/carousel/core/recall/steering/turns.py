@@ -63,7 +63,8 @@ class Turns:
     def count_need(self, need: Need) -> None:
         scale, mounts = self._scale, len(need.stops) + len(need.owed) / 2
         need_s = (need.unread_bytes / scale.bytes_per_s + scale.toll_s * mounts) / scale.drives
-        need.party.need_s += need_s - need.need_s
+        load_s = need_s - scale.toll_s * self._room.shared_mounts(need) / scale.drives
+        need.party.need_s, need.load_s = need.party.need_s + load_s - need.load_s, load_s
         need.need_s, need.declared_s = need_s, need.declared_s or need_s
         self._shares.update(need.party)
 
@@ -109,7 +110,8 @@ class Turns:
             slack_s = max(all_s - own_s, soon_s * min(1, all_s / own_s) ** 2)
         deadline = queue.campaign.spec.deadline
         left_s = math.inf if deadline is None else deadline - self._context.now
-        spare_s = left_s - 2 * own_s if own_s < left_s else math.inf
+        winding_s = scale.toll_s / 2 * len(need.stops) / scale.drives  # which may not be needed
+        spare_s = left_s - 2 * own_s if own_s - winding_s < left_s else math.inf
         need.critical, need.pressed = slack_s <= soon_s, spare_s < soon_s
         spare_s = max(spare_s, scale.hour_s + abs(left_s) / 1000)  # the earliest deadline is first
         weight = self.weight(need)
