@@ -24,6 +24,7 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.readers import WIDE_READERS
 
 _UP_TO_OWNERS = ("owner", "held", "cartridge", "breaker", "outputs")  # limits; workers come unasked
+SETTLING_FACTOR = 4  # times the patience with tape: by then, nothing changes by time alone
 
 
 class Holds:
@@ -32,12 +33,17 @@ class Holds:
         self._held = {it: None for it in of.queues.on_tape.values() if it.campaign.facts.on_hold}
         # Since when each campaign has been stopped by its held tasks, and its open tasks then.
         self._stopped: dict[TaskQueue, tuple[float, int]] = {}
-        self._next_at = -math.inf
+        self._next_at = self._stirred_at = -math.inf
 
     def review(self) -> None:
+        """Call this at each round, and after each decision."""
+        self._stirred_at = self._context.now
+        self._look()
+
+    def _look(self) -> None:
         context, now = self._context, self._context.now
         if now < self._next_at:
-            context.timers.set(self._next_at, self.review)
+            context.timers.set(self._next_at, self._look)
             return
         before, self._stopped = self._stopped, {}
         for queue in filter(self._is_stopped, self._of.queues.troubled.values()):
@@ -52,8 +58,12 @@ class Holds:
         dues = {queue: since + patience_s for queue, (since, _) in self._stopped.items()}
         for queue in [it for it, due_at in dues.items() if due_at <= now]:
             self._consider(Look(context, self._of), queue)
-        if later := [due_at for due_at in dues.values() if due_at > now]:
-            context.timers.set(min(later), self.review)
+        later = [due_at for due_at in dues.values() if due_at > now]
+        # A sharer counts as stopped only after a time, and no round may be left to notice that.
+        if dues and now < self._stirred_at + SETTLING_FACTOR * patience_s:
+            later.append(now + patience_s)
+        if later:
+            context.timers.set(min(later), self._look)
 
     def _is_stopped(self, queue: TaskQueue) -> bool:
         facts, recall = queue.campaign.facts, self._of.recall
