@@ -13,6 +13,7 @@ from carousel.core.context import Context
 from carousel.core.peers import shares
 from carousel.core.plan.demand import Ints, sums
 from carousel.core.recall.media import Media
+from carousel.core.recall.orders import Lack
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.report import Cause, Obstacle
 from carousel.core.recall.steering.entrance import PromisingEntrance
@@ -50,6 +51,7 @@ class SteeringReport:
         self._holders: list[TaskQueue] = []
         self._runs = Counter[str]()  # by pool
         self._asked_s: dict[Party, float] = {}  # what its healthy requests need of all drives
+        self._paces: dict[frozenset[str], float] = {}  # by pools
         self._is_quiet = False
         self._ranked_until = -math.inf
 
@@ -184,20 +186,30 @@ class SteeringReport:
         share, rivals = self._on_the_drives(need)
         is_quick = need.is_request and self._steering.turns.is_quick(need)
         reading = (1 if need.is_request else share) * scale.drives * scale.bytes_per_s
-        is_slow = SLOWER_FACTOR * self._steering.turns.pace(need) < reading
+        is_slow = SLOWER_FACTOR * self._slots_pace(need) < reading
         is_slow &= queue.open_tasks > queue.slots and queue.max_running > queue.slots
         is_slow &= need.is_request or 2 * len(queue.runs) >= queue.slots
         is_fed = need.backlog_bytes > queue.held_bytes and self._is_pool_full(queue)
+        is_cramped = need in self._steering.turns.sleeping or not self._room.room_for(need)
         if is_slow or is_fed:
             yield Obstacle(Cause.SLOTS)
         if is_quick:
             yield self._of_request(need)
-        elif need.parked or (need.refusal and need.refusal == (Cause.ROOM, need)):
+        elif need.parked or (self._steering.lack is Lack.ROOM and is_cramped):
             yield self._for_room(queue)
         elif self._steering.visitors.mounts and not (is_slow and is_fed):
             yield Obstacle(Cause.DRIVES, rivals, share=share)
         if not need.is_request and (sharers := self._with_backlogs(need)):
             yield Obstacle(Cause.SHARER, sharers[:MAX_NAMED])
+
+    def _slots_pace(self, need: Need) -> float:
+        """Return the bytes a second that its slots take. Until a run time is known, that is the
+        pace of the quickest other campaign at work in the same pools.
+        """
+        if (own := self._steering.turns.pace(need)) < math.inf:
+            return own
+        self._rank()
+        return self._paces.get(need.queue.pools, math.inf)
 
     def _is_pool_full(self, queue: TaskQueue) -> bool:
         self._rank()
@@ -217,7 +229,8 @@ class SteeringReport:
             feeds = {it: its / most for it, its in sizes.items()} if most else {turn.owner: 1}
             share += (own := feeds.get(need, 0)) / len(turns)
             for other, its in feeds.items():
-                parts[other] += max(its - own, 0) / len(turns)
+                is_brief = other.is_request and not need.is_request
+                parts[other] += 0 if is_brief else max(its - own, 0) / len(turns)
         most_first = sorted(parts, key=lambda it: -parts[it])[:MAX_NAMED]
         return share, [it.queue for it in most_first if parts[it] >= LEAST_RIVAL_FRACTION]
 
@@ -261,6 +274,8 @@ class SteeringReport:
         self._runs, self._asked_s = Counter(), defaultdict(float)
         for queue in self._queues.running.values():
             self._runs.update(dict.fromkeys(queue.pools, len(queue.runs)))
+        paces = ((it.queue.pools, self._steering.turns.pace(it)) for it in needs if it.queue.runs)
+        self._paces = dict(sorted([it for it in paces if it[1] < math.inf], key=lambda it: it[1]))
         for need in self._books.needs.values():
             if need.is_request and not need.queue.stalled:
                 self._asked_s[need.party] += need.need_s
