@@ -75,6 +75,7 @@ class Turns:
         need.tickets = {}
         if not (need.stops or need.owed):
             return
+        need.usual_slots = min(need.queue.slots, need.queue.max_running) or need.usual_slots
         scale, now, pace = self._scale, self._context.now, self.pace(need)
         wait_s = self._set_patience(need, pace)
         claim, quick = self._claim(need, pace), self.is_quick(need)
@@ -136,7 +137,7 @@ class Turns:
     def pace(self, need: Need) -> float:
         """Return the bytes a second that the campaign's slots can take, as far as is known."""
         queue, facts = need.queue, need.queue.campaign.facts
-        need.usual_slots = min(queue.slots, queue.max_running) or need.usual_slots
+        slots = min(queue.slots, queue.max_running) or need.usual_slots
         if queue.times.s_per_byte:
             run_s = queue.times.mean_s
             task_bytes = run_s / queue.times.s_per_byte * queue.distinct
@@ -145,9 +146,9 @@ class Turns:
             task_bytes = facts.committed_input_bytes / done * queue.distinct
         else:
             run_s, task_bytes = queue.campaign.spec.estimate_s or 0, queue.task_bytes
-        if not (run_s and task_bytes and need.usual_slots):
+        if not (run_s and task_bytes and slots):
             return math.inf
-        at_once_bytes = min(need.usual_slots * task_bytes, IDLE * self._scale.cap_bytes)
+        at_once_bytes = min(slots * task_bytes, IDLE * self._scale.cap_bytes)
         return max(need.uptime, 1 / 2) * at_once_bytes / run_s
 
     def claimant(self, library: Library) -> tuple[Need, Claim] | None:
