@@ -207,7 +207,8 @@ class Reading:
                 if not turn.welcome[need]:
                     continue
             found = room.try_open(need, task, owner, turn.welcome)
-            if found and need is not owner and room.is_backed_up(need, 1):
+            lags = found and found.cause is Cause.ROOM and room.lags(need, owner)
+            if found and need is not owner and (lags or room.is_backed_up(need, 1)):
                 turn.welcome[need] = False
             elif found and found.cause is Cause.ROOM:
                 stopped = found

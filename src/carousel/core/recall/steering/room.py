@@ -28,6 +28,7 @@ FIRST_GREED = 9  # as the next, until it has committed anything
 GREED = 16  # times the free room: the most that a production may have open
 CAUTION = 4  # bytes to commit, for each in the others' stuck backlogs, to earn the free room once
 KEEP, SLOWER = 3 / 16, 4  # of the cap: kept from productions whose tasks run so many times longer
+LAG_HOURS = 2  # no sweep waits for the room of such a sharer, if its tasks also run so long
 MEMORY_DAYS = 7  # a site has requests for so long after the last one
 WINDOW = 0.55  # of the usable room: a production's open tasks, on a site that has requests
 FEED = 1 / 8  # of the cap: what may be open there beyond the running tasks in any case
@@ -438,6 +439,11 @@ class Room:
                 return other
         return None
 
+    def lags(self, other: Need, need: Need) -> bool:
+        """Return whether the other frees room too slowly for the campaign to wait for that."""
+        long_s = max(SLOWER * self._run_s(need), LAG_HOURS * self._scale.hour_s)
+        return other.queue.stuck or other.queue.stalled or self._run_s(other) > long_s
+
     def _find_clogged(self, need: Need, task: int, new: list[int]) -> Need | None:
         """Return a campaign for which the task would make too many pins out of turn."""
         size, inputs = self._files.size.item, need.queue.campaign.inputs(task)
@@ -524,7 +530,7 @@ class Room:
         pins = [f for f in new if sum(books.claimants(f).waiting.values()) > need.linked]
         if pins and self.head() != (need, task):
             if not need.is_request and (other := self._find_full(need, pins)):
-                return Refusal(Cause.ROOM, other)
+                return Refusal(Cause.SHARER if self.lags(other, need) else Cause.ROOM, other)
             if not frees and (other := self._find_clogged(need, task, new)):
                 return self._behind_the_pins(need, other, task) or Refusal(Cause.PINS, other)
             spare_bytes = self._scale.cap_bytes - self.line.width_bytes
