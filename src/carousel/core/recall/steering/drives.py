@@ -145,8 +145,7 @@ class Drives:
                 if not self._begin_any(library):
                     return
                 continue
-            mounts = (self.mounts[number] for number in self._visits.feeding_in[library])
-            parked = [it for it in mounts if it.is_parked] if self._spare(library) == 0 else []
+            parked = self._parked(library) if self._spare(library) == 0 else []
             if not (parked and self._begin_any(library)):
                 return
             if parked := [mount for mount in parked if mount.is_parked]:
@@ -156,10 +155,17 @@ class Drives:
         return bool(self._tries and self._orders.allowance) and self._guarded.may_queue(library)
 
     def _begin_any(self, library: Library) -> Mount | None:
+        """Serve claimants while a drive is free or waits for room, until one needs a mount."""
         while self._may_begin(library) and (first := self._turns.claimant(library)):
             if mount := self._serve(first[0], library):
                 return mount
+            if self._spare(library) <= 0 and not self._parked(library):
+                break
         return None
+
+    def _parked(self, library: Library) -> list[Mount]:
+        mounts = (self.mounts[number] for number in self._visits.feeding_in[library])
+        return [mount for mount in mounts if mount.is_parked]
 
     def _serve(self, need: Need, library: Library) -> Mount | None:
         """Give the campaign its next turn. Return the new visit, if that needs a drive."""
@@ -181,9 +187,8 @@ class Drives:
         """Give the campaign's room to a drive that waits for room on its files, which saves a
         mount. Return whether that drive reads again.
         """
-        for mount in [self.mounts[number] for number in self._visits.feeding_in[library]]:
-            turn = mount.turn
-            if mount.is_parked and turn and (need is turn.owner or need in turn.campaigns):
+        for mount in self._parked(library):
+            if (turn := mount.turn) and (need is turn.owner or need in turn.campaigns):
                 self._feed(mount)
                 if mount.turn and not mount.is_parked:
                     return True

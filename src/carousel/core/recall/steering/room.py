@@ -389,12 +389,20 @@ class Room:
         """
         part = 1 if other in welcome else 1 / 2
         is_welcome = welcome.get(other, True) and not self.is_backed_up(other, part)
+        is_welcome = is_welcome and not self._crowds_out(other, need)
         if other is need or (not is_welcome and self.fits(need, other)):
             return False
         if not is_welcome and self._may_spill(other, welcome):
             return False
         welcome[other] = is_welcome
         return not is_welcome
+
+    def _crowds_out(self, other: Need, need: Need) -> bool:
+        """Return whether the other's long tasks would take the room kept for a quick production."""
+        cap = self._scale.cap_bytes
+        if self.free_bytes > KEEP * cap or need.is_request or 2 * other.opened_bytes < cap:
+            return False
+        return other.queue.stuck or self._run_s(other) > SLOWER * self._run_s(need) > 0
 
     def _may_spill(self, other: Need, welcome: Welcome) -> bool:
         queue, books, cap = other.queue, self._books, self._scale.cap_bytes
