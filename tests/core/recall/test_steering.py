@@ -2,6 +2,7 @@
 
 import pytest
 
+from carousel.protocol.commands import Limit
 from tests.support.scheduler import READ_S, Site, each, groups, inventory, tidy
 
 FILES = 200
@@ -68,3 +69,29 @@ def test_an_urgent_campaign_is_as_quick_beside_a_stalled_production_as_alone():
         return site.now - began
 
     assert urgent_s(with_others=True) <= urgent_s(with_others=False) + 5 * READ_S
+
+
+def test_a_few_tasks_with_a_common_file_are_opened_where_their_own_files_lie():
+    site = Site(tidy(80, 40), shares=(40, 40, 40))
+    few = site.candidate("few", [[0, file] for file in range(4, 80, 8)])
+    site.submit_together(site.candidate("production", each(range(80))), few)
+    site.finish()
+    order = [file for file in site.read_order if file >= 40]
+    assert order == sorted(order)
+
+
+def test_a_request_that_came_while_the_drives_were_lent_is_as_quick_as_any():
+    def haste_s(*, lent):
+        site = Site(tidy(4_000, 100), shares=(400, 400, 400), drives=8, pools={"grid": (8, 8)})
+        site.submit("production", each(range(3_000)))
+        site.command(Limit(drives=0))
+        if lent:
+            site.submit("request", each(range(3_000, 3_200)))
+        site.wait(600)
+        site.command(Limit(drives=8))
+        if not lent:
+            site.submit("request", each(range(3_000, 3_200)))
+        site.wait(1)
+        return site.engine.scheduler.steering.books.needs[1].haste_s
+
+    assert haste_s(lent=True) == haste_s(lent=False)

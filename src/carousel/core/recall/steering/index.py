@@ -8,7 +8,7 @@ import numpy as np
 
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.plan.demand import Flags, Ints, dense_ids, run_starts, sorting_order, spans
-from carousel.core.plan.layout import Layout
+from carousel.core.plan.layout import MINOR_FACTOR, Layout
 from carousel.core.plan.repeats import repeated
 
 PART_ROWS = 2**22  # at a time, so that a long list takes little memory
@@ -85,7 +85,11 @@ def make_index(
     counts, inputs = np.diff(tasks.offsets), tasks.inputs
     task, on = repeated(np.arange(tasks.count, dtype=np.int32), counts), places(inputs)
     if tasks.count <= FEW_TASKS:
-        return Index(tasks.count, largest_bytes, Stops(inputs, task, is_open, size, places))
+        numbers = dense_ids(inputs)[0]
+        readers = np.bincount(numbers)[numbers]
+        leads = readers < MINOR_FACTOR * np.minimum.reduceat(readers, tasks.offsets[:-1])[task]
+        stops = Stops(inputs[leads], task[leads], is_open, size, places)
+        return Index(tasks.count, largest_bytes, stops, leading=leads)
     (numbers, files), (cartridge, cartridges) = dense_ids(inputs), dense_ids(on)
     of_file = np.empty(len(files), np.int32)
     of_file[numbers] = cartridge

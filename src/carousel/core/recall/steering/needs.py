@@ -139,7 +139,7 @@ class Need:
     density: float = 1  # the part of the recent reads in its turns that were its own
     need_s: float = 0  # the time that it needs of all drives
     load_s: float = 0  # what that adds to its party's need
-    declared_s: float = 0  # its need when it arrived
+    declared: tuple[float, float] | None = None  # its unread bytes and mounts when it arrived
     patience_s: float = 0
     haste_s: float = 0  # its patience, by the need that it declared
     due_at: float = math.inf

@@ -116,7 +116,7 @@ class Roster:
         if not queue.single:
             self._books.unsure.append(need)
         if not need.index or need.index.count != queue.campaign.tasks.count:
-            self._unindexed[need], need.declared_s = None, 0
+            self._unindexed[need], need.declared = None, None
             if not need.is_request:
                 self._balance.review()
         else:
@@ -169,7 +169,7 @@ class Roster:
             books.news[cartridge] += 1
         self._routes.lay(need)
         if is_first:
-            need.declared_s = 0
+            need.declared = None
             self._room.epoch += not need.is_request
         self._turns.enqueue(need)
 

@@ -22,3 +22,7 @@ class Scale:
         self.day_s = 24 * self.hour_s
         self.tick_s = max(self.hour_s / 6, self._durations.idle_round_s)  # for housekeeping
         self.retry_s = max(self.hour_s / 120, self._durations.least_round_s / 2)
+
+    def need_s(self, size_bytes: float, mounts: float) -> float:
+        """Return how long these reads take on all drives."""
+        return (size_bytes / self.bytes_per_s + self.toll_s * mounts) / self.drives

@@ -38,7 +38,7 @@ from carousel.core.recall.steering.turns import Turns
 from carousel.core.recall.visits import Visit, Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
-from carousel.protocol.tape import Read
+from carousel.protocol.tape import Read, Timing
 from carousel.protocol.worker import Result
 
 WOKEN = 4  # campaigns without a turn that are tried again when room has come
@@ -294,7 +294,7 @@ class Steering(Guarded):
         buffer, visits, books = self._buffer, self._visits, self.books
         books.begin_step()
         if visits.timing:
-            self.scale.measure(visits.timing, self.drives, buffer.room_bytes)
+            self._measure(visits.timing)
         if buffer.has_losses or buffer.unwanted:
             self._account()
         if len(unplanned := buffer.take_unplanned()):
@@ -310,6 +310,16 @@ class Steering(Guarded):
         if self.may_read and (books.needs or visits.open or self._media.failing.entries):
             self._steer()
         self._recount()
+
+    def _measure(self, timing: Timing) -> None:
+        """Campaigns may have queued before the library was heard, or while it had no drives."""
+        scale = self.scale
+        is_new = timing != scale.timing or self.drives >= 2 * scale.drives
+        scale.measure(timing, self.drives, self._buffer.room_bytes)
+        if is_new:
+            self._tick_at = min(self._tick_at, self._context.now + scale.tick_s)
+            for need in self.books.needs.values():
+                self.turns.wake(need)
 
     @property
     def may_read(self) -> bool:

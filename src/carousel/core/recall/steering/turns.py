@@ -61,11 +61,11 @@ class Turns:
         return bool(self._queues[library])
 
     def count_need(self, need: Need) -> None:
-        scale, mounts = self._scale, len(need.stops) + len(need.owed) / 2
-        need_s = (need.unread_bytes / scale.bytes_per_s + scale.toll_s * mounts) / scale.drives
-        load_s = need_s - scale.toll_s * self._room.shared_mounts(need) / scale.drives
+        work = need.unread_bytes, len(need.stops) + len(need.owed) / 2
+        need_s = self._scale.need_s(*work)
+        load_s = need_s - self._scale.need_s(0, self._room.shared_mounts(need))
         need.party.need_s, need.load_s = need.party.need_s + load_s - need.load_s, load_s
-        need.need_s, need.declared_s = need_s, need.declared_s or need_s
+        need.need_s, need.declared = need_s, need.declared or (work if need_s else None)
         self._shares.update(need.party)
 
     def enqueue(self, need: Need, latest: float = math.inf) -> None:
@@ -116,7 +116,7 @@ class Turns:
         need.critical, need.pressed = slack_s <= soon_s, spare_s < soon_s
         spare_s = max(spare_s, scale.hour_s + abs(left_s) / 1000)  # the earliest deadline is first
         weight = self.weight(need)
-        need.haste_s = min(need.declared_s / weight, spare_s)
+        need.haste_s = min(scale.need_s(*need.declared or (0, 0)) / weight, spare_s)
         need.patience_s = min(need.need_s / weight, spare_s)
         return min(need.patience_s, slack_s)
 
