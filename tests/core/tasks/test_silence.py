@@ -189,10 +189,11 @@ def test_a_pool_that_misses_a_node_does_not_wait_for_a_reader_in_place():
 
 @known("no file is moved away to make room for a wanted one")
 def test_it_does_so_even_if_the_others_are_full():
-    site = Site(tidy(120), shares=(13, 4, 3), pools={"small": (1, 2), "grid": (4, 2)})
-    hand_back_from(site, site.nodes.workers[0], "s1")
-    files = random.Random(0).sample(range(60), 60)
-    site.submit("reco", groups(files, 3), seconds=200, pools=["small"])
-    site.wait(10_000)
-    need(site.status().alarms or not site.status("reco").open)
-    assert not site.status("reco").open
+    for seed in range(8):  # whether the other nodes fill up depends on the order of the reads
+        site = Site(tidy(120), shares=(13, 4, 3), pools={"small": (1, 2), "grid": (4, 2)})
+        hand_back_from(site, site.nodes.workers[0], "s1")
+        files = random.Random(seed).sample(range(60), 60)
+        site.submit("reco", groups(files, 3), seconds=200, pools=["small"])
+        site.wait(10_000)
+        need(site.status().alarms or not site.status("reco").open)
+        assert not site.status("reco").open

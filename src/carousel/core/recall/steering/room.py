@@ -94,7 +94,7 @@ class Room:
         self._head: tuple[Need, int] | None = None
         self._reserves: dict[Need, float] = {}
         self._reserved_bytes = self._working_bytes = 0.0
-        self._surveyed_at = -math.inf
+        self._surveyed_at, self._knows_backlogs = -math.inf, False
         self._is_idle = False  # every campaign that has files to read is stalled
 
     # How things stand.
@@ -110,6 +110,7 @@ class Room:
         books, now, running = self._books, self._context.now, self._queues.running
         self.free_bytes, self._largest_bytes = books.free_bytes, max(self._buffer.shares, default=0)
         self.free_bytes -= 0 if knows_backlogs else int((1 - UNCOUNTED) * self._scale.cap_bytes)
+        self._knows_backlogs = knows_backlogs
         crowd = (len(running) + len(self.busy)) // 128
         if now < self._surveyed_at + crowd * self._context.durations.crowd_look_s:
             return
@@ -324,7 +325,8 @@ class Room:
         return (it for it in kin if it.queue.standing and it is not need)
 
     def is_full(self, need: Need, part: float) -> bool:
-        if self.is_laden(need):
+        is_sick = need.queue.failing or need.queue.campaign.facts.paused
+        if self.is_laden(need) or (is_sick and not self._knows_backlogs):
             return True
         if not (need.backlog_bytes or need.has_opened):
             return need.is_request and self.is_backed_up(need, part)
@@ -450,7 +452,7 @@ class Room:
     def lags(self, other: Need, need: Need) -> bool:
         """Return whether the other frees room too slowly for the campaign to wait for that."""
         long_s = max(SLOWER * self._run_s(need), LAG_HOURS * self._scale.hour_s)
-        return other.queue.stuck or other.queue.stalled or self._run_s(other) > long_s
+        return other.queue.stuck or self._run_s(other) > long_s
 
     def _find_clogged(self, need: Need, task: int, new: list[int]) -> Need | None:
         """Return a campaign for which the task would make too many pins out of turn."""
