@@ -96,6 +96,7 @@ class StorageHello(Message):
     more_pages: int = 0  # so many StagedPages follow at once
     last_joining: int = 0  # as in the last SetShare, also before its start
     holds: dict[int, bytes] = {}  # as SaveHolds has left them, also before its start
+    has_all_outputs: bool = False  # it has told no leader of a bad or missing one since its start
 
 
 class StagedPage(Message):

@@ -85,6 +85,7 @@ class StorageNode(Node):
         self.page_copies = listing.PAGE_COPIES
         self._refused: set[int] = set()
         self._untold: list[Copy] = []
+        self._has_missed = False
         self._rotten: list[OutputKey] = []  # since this start, whose receipts are still valid
 
     @property
@@ -105,6 +106,7 @@ class StorageNode(Node):
             self.output_limit_bytes,
             rack=self.rack,
             holds=self.holds,
+            has_all_outputs=not (self._rotten or self._has_missed),
         )
         pages = listing.paged(hello, listing.pack_listed(self.staged.values()), self.page_copies)
         for message in (hello, *pages):
@@ -188,6 +190,7 @@ class StorageNode(Node):
             self.send(OutputListing(message.token, campaigns, tasks, attempts))
         elif isinstance(message, CheckOutputs):
             missing = [key.attempt for key in message.keys if key.attempt not in self.outputs]
+            self._has_missed |= bool(missing)
             self.send(OutputsChecked(message.token, missing))
         elif isinstance(message, CollectOutputs):
             for key in message.keys:
@@ -256,3 +259,4 @@ class StorageNode(Node):
         self.share_bytes = 0
         self._refused.clear()
         self._rotten.clear()
+        self._has_missed = False

@@ -209,6 +209,7 @@ class StorageNode:
             rack=self._site.cluster.named_rack(self._config) or "",
             last_joining=self._last_share.joining,
             holds=self._saved_holds.holds,
+            has_all_outputs=not self.outputs.has_missed,
         )
         for page in listing.paged(hello, staged):
             self._link.send(page)

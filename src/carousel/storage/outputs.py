@@ -93,6 +93,7 @@ class Outputs:
         self._draft_numbers = itertools.count(time.time_ns())
         self._collector = Collector(self.layout, self.write)
         self.bad: dict[int, OutputKey] = {}  # by attempt: copies that failed their last reading
+        self.has_missed = False  # a leader has been told of a bad or missing output
         self._unreadable_since: dict[int, float] = {}  # by attempt: it gave an error then
         self._damage: Damaged | None = None
         self._broken = asyncio.Event()
@@ -141,6 +142,7 @@ class Outputs:
             self._tell_lost(keys)
 
     def _tell_lost(self, keys: list[OutputKey]) -> None:
+        self.has_missed = True
         self._send(OutputsLost(keys, [key.attempt for key in keys if self._may_recover(key)]))
 
     def _may_recover(self, key: OutputKey) -> bool:
@@ -329,6 +331,11 @@ class Outputs:
 
     async def missing(self, keys: Sequence[OutputKey], deep: bool) -> list[int]:
         """A deep look comes after all earlier orders, so it never vouches for a doomed copy."""
+        attempts = await self._missing(keys, deep)
+        self.has_missed |= bool(attempts)
+        return attempts
+
+    async def _missing(self, keys: Sequence[OutputKey], deep: bool) -> list[int]:
         if not deep:
             absent, large, sizes = await self.read(lambda shelf: shelf.missing(keys))
             known = {*absent, *(key.attempt for key in keys if key.attempt in self.bad)}

@@ -106,6 +106,9 @@ async def test_the_degraded_count_never_understates_a_wiped_node(cluster, new_le
 async def test_a_new_leader_trusts_the_disks_that_the_last_one_checked(cluster):
     await cluster.commit(range(TASKS))
     await cluster.settled()
+    answers, absent = [], m.CheckOutputs(-1, [m.OutputKey(0, 0, 1)])
+    cluster.outputs.ask(cluster.live("s1"), -1, absent, answers.append)  # so it is checked again
+    await until(lambda: answers)
     await cluster.hub.close()
     cluster.lead()
     assert cluster.outputs.degraded(0) == TASKS

@@ -1,8 +1,13 @@
 """A campaign's end has the nodes list its own outputs, and no others."""
 
+import contextlib
+import sqlite3
+
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.outputs import reconcile, verdicts
 from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.storage import CheckOutputs
+from carousel.storage.output_index import Layout
 from tests.support import stored_outputs
 from tests.support.core import task_table
 from tests.support.sites import until
@@ -31,3 +36,46 @@ async def test_an_end_collects_the_campaigns_losers_and_lists_nothing_else(clust
     await until(lambda: cluster.on_disk("s1") == [0, 0, 1, 1, 2, 2, 3, 4])
     await cluster.settled()
     assert listed == {small.id}
+
+
+async def fail_over(cluster, monkeypatch) -> set[str]:
+    """Return the nodes that the new leader asks for every output."""
+    asked, find = set(), reconcile.Reconciler._find_missing
+    monkeypatch.setattr(
+        reconcile.Reconciler,
+        "_find_missing",
+        lambda self, node, *rest: asked.add(node.facts.name) or find(self, node, *rest),
+    )
+    await cluster.hub.close()
+    cluster.lead()
+    await cluster.start()
+    await cluster.settled()
+    return asked
+
+
+async def test_a_failover_checks_no_node_that_is_known_to_have_its_outputs(cluster, monkeypatch):
+    await cluster.commit(range(3))
+    await cluster.settled()
+    assert await fail_over(cluster, monkeypatch) == set()
+    await cluster.healthy(range(3))
+
+
+async def test_a_node_is_checked_if_its_word_of_a_loss_may_not_have_been_recorded(
+    cluster, monkeypatch
+):
+    await cluster.commit(range(3))
+    await cluster.settled()
+    database = Layout(cluster.site.data("s1") / "outputs").database
+    with contextlib.closing(sqlite3.connect(database)) as db, db:
+        db.execute("DELETE FROM outputs WHERE attempt = ?", (cluster.key(1).attempt,))
+    answers = []  # which the leader does not act on
+    cluster.outputs.ask(cluster.live("s1"), -1, CheckOutputs(-1, [cluster.key(1)]), answers.append)
+    await until(lambda: answers)
+    assert await fail_over(cluster, monkeypatch) == {"s1"}
+    await cluster.healthy(range(3))
+
+
+async def test_failovers_do_not_put_off_the_routine_check(cluster, monkeypatch):
+    await cluster.settled()
+    cluster.now += cluster.context.durations.routine_check_s
+    assert await fail_over(cluster, monkeypatch) == set(cluster.names)

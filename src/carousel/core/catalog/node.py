@@ -27,3 +27,4 @@ class Node(msgspec.Struct):
     takes_outputs: bool = True
     twin: tuple[int, str] | None = None  # these two as in the latest NodeJoined
     joining: int = 0
+    vouched_at: float = 0  # the time of the latest OutputsVouched

@@ -70,6 +70,7 @@ def _copies_listed(site: SiteFacts, record: r.CopiesListed) -> None:
 
 def _outputs_vouched(site: SiteFacts, record: r.OutputsVouched) -> None:
     site.nodes[record.node].vouched = record.incarnation, record.restored_floor
+    site.nodes[record.node].vouched_at = record.at
 
 
 APPLIERS: dict[type, Callable[[SiteFacts, Any], None]] = {

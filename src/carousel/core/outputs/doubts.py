@@ -29,10 +29,7 @@ class Doubts:
 
     def vouch(self, node: LiveNode) -> None:
         """All that the node lacks has been struck out."""
-        if not self.checked(node):
-            self._context.record(
-                r.OutputsVouched(self._context.now, node.facts.id, *self._disk(node))
-            )
+        self._context.record(r.OutputsVouched(self._context.now, node.facts.id, *self._disk(node)))
 
     def nodes(self) -> set[int]:
         """One that is out of reach may be coming back with an empty disk. A silent one is so even

@@ -51,6 +51,7 @@ class OutputKeeper:
         # for those at the latest, since it may never come to drop them all.
         self._dropping: dict[int, float] = {}
         self._losses_seen = 0
+        self._greeted: set[str] = set()  # nodes that have connected to this leader
         self._returned: set[str] = set()  # nodes that came back while outputs were stranded
         self._routine_at = context.now + context.durations.routine_check_s
         self._tidy_at = context.now  # the earliest next look for garbage on full nodes
@@ -66,8 +67,7 @@ class OutputKeeper:
             question[1](message)
         elif isinstance(message, m.StorageHello):
             self.deliveries.holds.greet(node, message.holds)
-            # Whatever it told an earlier connection may have been lost with it.
-            self._reconciler.start(peer, check=True)
+            self._reconciler.start(peer, check=self._needs_check(node, message))
             self._needs.review_nodes()
             self._repair.nudge()
             self.deliveries.sweep_soon()
@@ -91,6 +91,22 @@ class OutputKeeper:
                 self._reconciler.search_again(peer)
             for found in verdicts.of_keys(self._context.catalog, message.keys):
                 self._repair.adopt(node, found.campaign, found.winners())
+
+    def _needs_check(self, node: LiveNode, hello: m.StorageHello) -> bool:
+        """Return whether to ask a node that has just connected for every output.
+
+        What it told an earlier connection may have been lost. After a failover all nodes connect,
+        and asking each takes a pass over all tasks. So a node is then spared if it has been checked
+        since its start, and has had no loss to tell.
+        """
+        is_first = hello.name not in self._greeted
+        self._greeted.add(hello.name)
+        if not (is_first and hello.has_all_outputs and self._doubts.checked(node)):
+            return True
+        # Or else frequent failovers would put the routine check off for good.
+        due_at = node.facts.vouched_at + self._context.durations.routine_check_s
+        self._routine_at = min(self._routine_at, due_at)
+        return False
 
     def ask(
         self, node: LiveNode, token: int, question: Message, then: Callable[[Message | None], None]
