@@ -33,8 +33,6 @@ enum { VERSION = 7, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 
 /* So many bytes of TLS records are read at once, in a stream that is longer than the least. */
 enum { GATHERED_BYTES = 1 << 17, LEAST_GATHERED_BYTES = 1 << 17, MOST_RECORD_BYTES = 19 << 10 };
 enum { SPACE_BYTES = CACHED_BYTES + GATHERED_BYTES };
-/* Where a piece costs at most one cheap call, a small one leaves more of the cache to the socket. */
-enum { SMALL_PIECE_BYTES = 1 << 16 };
 /* A frame of the open data channel has CACHED_BYTES, but for the last of a body, and then a tag. */
 enum { TAG_BYTES = 16 };
 enum { SSL_WANT_READ = 2, SSL_WANT_WRITE = 3 };
@@ -259,7 +257,7 @@ static int send_file(Runner *r, Step *step) {
     while (at < end && !trouble) {
         /* After trouble in the quick way, the plain one tells if it is the file's or the line's. */
         if (!r->tls && sendfile(r->socket, r->file, &at, end - at) > 0) continue;
-        int count = pread(r->file, r->space, least(end - at, SMALL_PIECE_BYTES), at);
+        int count = pread(r->file, r->space, least(end - at, CACHED_BYTES), at);
         if (count <= 0) trouble = count ? errno : MISMATCH;
         else trouble = move_all(r, 1, r->space, count);
         at += trouble ? 0 : count;
@@ -298,7 +296,7 @@ static int drop(Runner *r, const char *data, int64_t size) { return 0; }
 static int pour(Runner *r, int64_t size, int (*sink)(Runner *, const char *, int64_t)) {
     int trouble = 0;
     while (size > 0 && !trouble) {
-        int64_t count = least(size, r->pages && !r->tagging ? SMALL_PIECE_BYTES : CACHED_BYTES);
+        int64_t count = least(size, CACHED_BYTES);
         if (r->tagging) trouble = receive_frame(r, (int)count), size -= count;
         else trouble = receive(r, r->space, count, &size);
         if (!trouble) trouble = sink(r, r->space, count);
