@@ -241,3 +241,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [keep-for-started](keep-for-started.md) | `keep_for = "started"` in the product |
 | [memory-passes](memory-passes.md) | Passes over memory |
 | [forecast-from-shares](forecast-from-shares.md) | A forecast from measured paces |
+| [checks-after-a-failover](checks-after-a-failover.md) | A failover checks only the nodes that may lack outputs |
