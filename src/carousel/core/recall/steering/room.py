@@ -256,8 +256,10 @@ class Room:
         return need.opened_bytes + max(self._space_for(need), 0)
 
     def _space_for(self, need: Need) -> float:
+        """The guard's headroom is its least over all turns, so a request asks it for each file."""
         free_bytes, guard = self.free_bytes - self.kept_from(need), self._guarded.guard
-        if guard and need.linked and self.line.width_bytes < NARROW * self._scale.cap_bytes:
+        is_narrow = self.line.width_bytes < NARROW * self._scale.cap_bytes
+        if guard and need.linked and is_narrow and not need.is_request:
             free_bytes = min(free_bytes, guard.headroom_bytes(free_bytes / 2))
         return free_bytes if need.is_request else self._window_left(need, free_bytes)
 
