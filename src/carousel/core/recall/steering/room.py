@@ -454,7 +454,8 @@ class Room:
     def lags(self, other: Need, need: Need) -> bool:
         """Return whether the other frees room too slowly for the campaign to wait for that."""
         long_s = max(SLOWER * self._run_s(need), LAG_HOURS * self._scale.hour_s)
-        return other.queue.stuck or self._run_s(other) > long_s
+        is_sick = other.queue.stuck or (other.queue.stalled and self._knows_backlogs)
+        return is_sick or self._run_s(other) > long_s
 
     def _find_clogged(self, need: Need, task: int, new: list[int]) -> Need | None:
         """Return a campaign for which the task would make too many pins out of turn."""
