@@ -384,6 +384,7 @@ class Room:
         most = PINNED_ROOMY if self.free_bytes > ROOMY * cap else PINNED
         if ceiling < TOP and other.linked and pinned + left > most * cap:
             return False
+        left += other.opened_bytes * self._crowds_out(other, need)
         return pinned + self.backlog_bytes + left <= ceiling * cap
 
     def _holds_up(self, other: Need, need: Need, welcome: Welcome) -> bool:
