@@ -242,3 +242,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [memory-passes](memory-passes.md) | Passes over memory |
 | [forecast-from-shares](forecast-from-shares.md) | A forecast from measured paces |
 | [checks-after-a-failover](checks-after-a-failover.md) | A failover checks only the nodes that may lack outputs |
+| [steering-against-the-tests](steering-against-the-tests.md) | What the tests of steps, holds and `why` found in the steering |
