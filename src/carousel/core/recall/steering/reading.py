@@ -94,6 +94,8 @@ class Reading:
         if turn.debts:
             return turn.debts[0]
         if turn.wraps and not turn.blocked and self.may_sweep(turn.owner):
+            if not self._books.waiting_at(turn.owner, turn.cartridge):
+                return None  # whether others go back to the start is for their own turns
             turn.start, turn.wraps, turn.rows = 0, False, None
             return self._swept(turn, head)
         return None
