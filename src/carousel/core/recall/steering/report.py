@@ -115,7 +115,14 @@ class SteeringReport:
 
     def _gridlock(self) -> Obstacle:
         linked = sorted(self._books.linked, key=lambda need: -need.pinned_bytes)
-        return Obstacle(Cause.GRIDLOCK, [need.queue for need in linked[:MAX_NAMED]])
+        holders = [need for need in linked if need.pinned_bytes] or linked
+        plan, need_bytes = self._steering.plan, 0
+        if plan and plan.largest_bytes > max(self._buffer.shares, default=0):
+            need_bytes = plan.largest_bytes
+        elif plan and plan.fallback:
+            need_bytes = plan.fallback.need_bytes + plan.fallback.early_bytes
+        queues = [need.queue for need in holders[:MAX_NAMED]]
+        return Obstacle(Cause.GRIDLOCK, queues, need_bytes=need_bytes)
 
     def obstacles(self, queue: TaskQueue) -> list[Obstacle]:
         steering, entrance = self._steering, self._replanner.entrance
@@ -126,7 +133,8 @@ class SteeringReport:
         if not (need and need.index and steering.plan):
             return [Obstacle(Cause.UNDECIDED)]
         is_idle = need in steering.turns.sleeping and not self.is_reading_for(queue)
-        if is_idle and self._is_gridlocked() and queue.id in self._queues.swept:
+        lacks_room = queue.id in self._queues.swept or need.refusal == (Cause.ROOM, need)
+        if is_idle and lacks_room and self._is_gridlocked():
             return [self._gridlock()]
         if is_idle and steering.frozen:
             return [Obstacle(Cause.TURN, detail="reads wait while the buffer drains")]
