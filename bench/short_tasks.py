@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """The job of realjob.py on small files, with TLS, for several payloads in turn on one cluster.
 
-    short_tasks.py FOLDER [--files 20000] [--file-mb 0.5] [--payloads command function] [--waits]
+    short_tasks.py FOLDER [--files 20000] [--file-mb 0.5] [--payloads command] [--waits 1 64]
 
 Every output's SHA-256 in the catalog is compared with the expected one. Two storage nodes have
 checked that sum against the bytes. Prints a line for each payload: the files a second, and the
-CPU-ms that each kind of process spent on a file. `--waits` adds the time that a campaign of one
-task takes on the idle cluster, and one of 64 tasks.
+CPU-ms that each kind of process spent on a file. `--waits` adds the time that a campaign of so many
+tasks takes on the idle cluster, in five tries.
 """
 
 import argparse
@@ -188,7 +188,7 @@ def run(folder: Path, options: argparse.Namespace) -> None:
         client.command(Limit(drives=0))
         for payload in options.payloads:
             print(job(folder, client, payload, files, options), flush=True)
-            for count in (1, 64) * options.waits:
+            for count in options.waits:
                 print(waits(folder, client, payload, files, count), flush=True)
 
 
@@ -201,13 +201,14 @@ def main() -> None:
     parser.add_argument("--storage", type=int, default=6)
     parser.add_argument("--coordinators", type=int, default=3)
     parser.add_argument("--slots", type=int, default=32)
-    parser.add_argument("--waits", action="store_true")
+    parser.add_argument("--waits", type=int, nargs="+", default=[], metavar="TASKS")
     parser.add_argument("--perf", help="a file for `perf record` of the last payload")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     options = parser.parse_args()
     folder = options.folder.resolve()
     (folder / "scratch").mkdir(parents=True)
     os.environ["TMPDIR"] = str(folder / "scratch")
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         run(folder, options)
     finally:
