@@ -3,8 +3,8 @@
 
     short_tasks.py FOLDER [--files 20000] [--file-mb 0.5] [--payloads command] [--waits 1 64]
 
-Every output's SHA-256 in the catalog is compared with the expected one. Two storage nodes have
-checked that sum against the bytes. Prints a line for each payload: the files a second, and the
+Every output's SHA-256 in the catalog is compared with the expected one. The bytes are not
+fetched, as realjob.py's are. Prints a line for each payload: the files a second, and the
 CPU-ms that each kind of process spent on a file. `--waits` adds the time that a campaign of so many
 tasks takes on the idle cluster, in five tries.
 """
@@ -16,11 +16,13 @@ import json
 import math
 import os
 import random
+import resource
 import shutil
 import signal
 import statistics
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter
 from collections.abc import Iterator
@@ -118,6 +120,7 @@ def profiling(folder: Path, path: str | None) -> Iterator[None]:
     if not path:
         yield
         return
+    resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
     pids = {pid for _, pid in realjob.cpu_seconds(folder)[1]}
     words = ["perf", "record", "-q", "-g", "-F", "499", "-e", "cpu-clock", "-o", path, "-p"]
     perf = subprocess.Popen([*words, ",".join(pids)])
@@ -129,6 +132,32 @@ def profiling(folder: Path, path: str | None) -> Iterator[None]:
     perf.wait()
 
 
+@contextlib.contextmanager
+def requesting(folder: Path, files: list[str], is_wanted: bool) -> Iterator[None]:
+    """Submit one-task campaigns in turn during the block, and print how long they take."""
+    times_s, is_over = [], threading.Event()
+
+    def ask() -> None:
+        with Client(folder / "cluster") as client:
+            while not is_over.wait(0.5):
+                began, name = time.monotonic(), f"request-{time.time_ns()}"
+                inputs = {"files": [f"/raw/{random.choice(files)}"]}
+                client.submit({"name": name, "command": realjob.PAYLOAD, "inputs": inputs})
+                while not is_over.wait(0.02):
+                    if any(x.ended for x in client.status().campaigns if x.name == name):
+                        times_s.append(time.monotonic() - began)
+                        break
+
+    if not is_wanted:
+        yield
+        return
+    (thread := threading.Thread(target=ask)).start()
+    yield
+    is_over.set()
+    thread.join()
+    print("requests meanwhile, s:", *(f"{seconds:.2f}" for seconds in sorted(times_s)))
+
+
 def job(
     folder: Path, client: Client, payload: str, files: dict, options: argparse.Namespace
 ) -> str:
@@ -136,7 +165,7 @@ def job(
     read = {f"{payload}-{x}": [f for f in files if draw.random() < share] for x, share in shares}
     for name, inputs in read.items():
         submit(folder, name, payload, inputs)
-    with profiling(folder, options.perf):
+    with profiling(folder, options.perf), requesting(folder, list(files), options.requests):
         before = realjob.cpu_seconds(folder)
         seconds = (rows := time_campaigns(client, list(read), 0.1))[-1][0]
         kinds, threads = (x - y for x, y in zip(realjob.cpu_seconds(folder), before, strict=True))
@@ -202,6 +231,7 @@ def main() -> None:
     parser.add_argument("--coordinators", type=int, default=3)
     parser.add_argument("--slots", type=int, default=32)
     parser.add_argument("--waits", type=int, nargs="+", default=[], metavar="TASKS")
+    parser.add_argument("--requests", action="store_true", help="time lone tasks during the job")
     parser.add_argument("--perf", help="a file for `perf record` of the last payload")
     parser.add_argument("--seed", type=int, default=random.randrange(10**6))
     options = parser.parse_args()

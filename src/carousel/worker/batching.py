@@ -26,8 +26,6 @@ class Batching:
 
     def note(self, payload: Payload, seconds: float, output_bytes: int) -> None:
         """Learn from an attempt that has run."""
-        if payload.in_place or payload.resources.gpus:
-            return
         if len(self._parts) > MOST_CAMPAIGNS:
             self._parts.clear()
         part = min(max(seconds / BATCH_S, 2 * output_bytes / MAX_BATCH_BYTES), 1)
@@ -45,6 +43,8 @@ class Batching:
         parts, payload, found = self._parts, lead.payload, list[Job]()
         fitting = int(1 / max(parts.get(payload.campaign, 1), 1 / MAX_BATCH_FILES))
         if (most := min(most, fitting - 1)) < 1 or self._runs_alone(lead.attempt):
+            return found
+        if payload.in_place or payload.resources.gpus:
             return found
         node = lead.attempt.inputs[0].node
         for job in islice(waiting, MOST_LOOKED_AT):
