@@ -243,3 +243,5 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [forecast-from-shares](forecast-from-shares.md) | A forecast from measured paces |
 | [checks-after-a-failover](checks-after-a-failover.md) | A failover checks only the nodes that may lack outputs |
 | [steering-against-the-tests](steering-against-the-tests.md) | What the tests of steps, holds and `why` found in the steering |
+| [functions-that-import](functions-that-import.md) | A library that a call imports is part of the import |
+| [short-tasks](short-tasks.md) | Short tasks run in batches |
