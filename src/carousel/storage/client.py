@@ -698,9 +698,12 @@ async def _patiently(call: Callable[[], Awaitable[T]], patience_s: float) -> T:
 def _download_to_each(get: wire.GetOutput, sinks: Sequence[streams.Sink], call: Call) -> wire.Reply:
     """Receiving and each sink have a thread, so one large output goes at the slowest's pace."""
     reply = call.ask(get)
+    if reply.size <= streams.CHUNK_BYTES:  # a kept buffer spares it the faults of new pages
+        call.pipe.receive_file(reply.size, lambda piece: [sink(piece) for sink in sinks])
+        return reply
     # A lane holds back no more pieces than its depth, so the oldest is free again. Smaller pieces
     # would have the threads of 16 outputs queue for the interpreter.
-    piece_bytes = max(min(streams.CHUNK_BYTES, reply.size), 1)
+    piece_bytes = streams.CHUNK_BYTES
     ring = (
         memoryview(mmap.mmap(-1, piece_bytes, mmap.MAP_PRIVATE)) for _ in range(LANE_PIECES + 1)
     )
