@@ -81,3 +81,7 @@ One machine cannot carry 7 GB/s through three hops, and has no slow node, slow l
 
 The machines were released before we saw that the head's record had been too large to copy. That lost the tape service's log, and the samples of `status` but for one in 15.
 So the drives' rows come from the storage nodes' logs: a read is taken to end when its file begins to arrive, and the run to begin 5 s before the first read.
+
+## The next question for separate machines
+
+With the new scheduler, mirrors of much-read files, and tasks that share a file on one worker: does the job hold 7 GB/s for five minutes, while the leader and a storage node are killed? Do files of 2 GB now do as well?
