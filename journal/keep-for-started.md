@@ -19,6 +19,17 @@ That means that it is an unopened task with several inputs, or that its campaign
 | the proof against gridlock | gets the room back at once | gets it back when the node has answered | A delete can be lost with its leader, and the copy then stays |
 | how much is kept | a 16th of the cap, or the free room | also no more than the proof's headroom | Otherwise spare files could use up the room that requests may take out of turn |
 
+## What it gains
+
+These are two sites on which the model was tuned, run once each in the product's simulator, with the choice made for the whole site. The referee found no violation.
+
+| site | days, without; with | longest wait of a healthy request, hours | reads for each file |
+| --- | --- | --- | --- |
+| 10021 | 38.8; 24.6 | 770; 13.7 | 1.01; 1.03 |
+| 10224 | cut off after 1,200 s; 36.0 | not known; 6.5 | not known; 1.03 |
+
+The model's waits with the choice were 3.3 and 4.3 hours. The difference was not traced.
+
 ## A limit
 
 Which files were read for requests is not recorded. A new leader evicts none of the files that it finds. That is safe, and leaves at most a 16th of the cap, and the requests' files then in use, for the campaigns to work off.

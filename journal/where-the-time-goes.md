@@ -70,18 +70,56 @@ The first attempt had Helix's files of 2 GB, on shares of 9 GB. It made **2.7 GB
 
 Helix's buffer holds 200,000 such files, and would meet neither rule. A site with a small buffer and large files meets both.
 
+## The second table, at `51e0e54b`, with the new scheduler
+
+The question for separate machines was whether the job now holds 7 GB/s for five minutes, while the leader and a storage node are killed. **It holds 6.0 GB/s.**
+Three changes came between the tables, and were not measured apart here: the new scheduler, mirrors of much-read files, and tasks that share a file on one worker. The machines were new ones, of the same sizes.
+
+| Helix's rate, on 220 machines | first table | now |
+| --- | --- | --- |
+| size | 1,052 GB, 6,082 tasks | 2,314 GB, 13,363 tasks |
+| faults | none | the leader at 155 s, and a storage node at 152 s |
+| took; the limit | 386; 155 s | 442; 336 s |
+| took / limit | **2.49** | **1.32** |
+| bare TCP: to storage nodes; to workers | 13.4; 16.6 GB/s | 15.3; 19.1 GB/s |
+| GB/s staged, in each 30 s | 4.6 6.5 6.4 2.8 0 0 0 1.0 3.3 4.5 1.0 4.0 1.0 | 4.1 6.3 6.1 6.1 6.1 5.9 5.8 5.9 5.8 6.0 6.0 6.2 5.7 1.2 0.1 |
+| drives had finished: half, 90%, last | 361, 372, 379 | 389, 401, 435 |
+| storage nodes had received all | 363, 375, 382 | 400, 427, 438 |
+| workers had finished | 370, 380, 386 | 409, 431, 442 |
+| drives: reading; mounting; waiting | 40; 2; 58% | 82; 1; 17% |
+| slots: fetching; running and storing; in attempts that lost; without a task | 28; 2; 9; 61% | 66; 5; 2; 27% |
+| median storage node: our CPU; the tunnel; stolen by the host; idle | 5; 16; 2; 77% | 9; 25; 10; 56% |
+| median worker: the same | 6; 15; 2; 76% | 9; 23; 13; 55% |
+| a file arrives: typical; slowest 1% | 2.8; 9.6 s | 2.6; 13.2 s |
+| a task's fetch: typical; slowest 1% | 2.8; 21 s | 2.9; 26 s |
+| failed attempts | 1,817 | 2 |
+| reads for each file; mounts | 1.005; not known | 1.000; 25, one for each cartridge |
+| bytes to workers, for each byte from tape | 1.45, computed | 1.2, from the median machines |
+
+Both copies of all 13,363 outputs were read back, and were right. No disk was over 7% busy. The kills cost about 0.2 GB/s, which is within the spread.
+
+**The tail is one drive.** It read the calibrations first, and began its own cartridge 29 s late. A cartridge cannot be split, so about 26 s of that tail are forced, and the limit leaves them out.
+
+**What stands in the way of 7 GB/s** is the 17% for which drives wait. The buffer was 5% full, so they did not wait for room.
+The simulated drive waits once five of its files are on the way, and each file is one TCP stream. A stream here carried 95 MB/s for the typical file, and 19 for the slowest 1%, on machines whose host took up to 61% of their CPU.
+So a drive's streams together give about what the drive does, with nothing to spare. Pulling a file in ranges, or placing files by a node's speed, should cure that. Neither was tried.
+
+**Files of 2 GB rose from 2.7 to 3.6 GB/s,** in a run that was stopped after 226 s, with its outputs unchecked. All nodes now had traffic. The leader still keeps at most a quarter of a campaign's room on order, which was 2.3 files for each drive.
+A file took 7 s to read and 18 s to arrive, so a drive needs about 4. That buffer held only 90 s of the drives' output, and Helix's holds 16 hours. No rule was added for this case.
+
+The two failed attempts found their input gone, at about 105 s, before any kill. The cause was not found.
+After the failover, `status` showed each drive at half of its rate: it divides what the new leader has seen by the time since the mount.
+
 ## The questions that needed separate machines
 
 One machine cannot carry 7 GB/s through three hops, and has no slow node, slow link or long tail.
 
 1. What does a link carry for each core? On 14 machines a storage node took in 0.11 to 0.19 GB/s while it sent about 0.4, with 2 cores or with 4. So many small machines are the cheapest way to 7 GB/s.
-2. Does the whole job hold 7 GB/s, with three overlapping campaigns and shared calibrations? No: see above.
+2. Does the whole job hold 7 GB/s, with three overlapping campaigns and shared calibrations, and under faults? The two tables answer that.
 
 ## Mistakes
 
 The machines were released before we saw that the head's record had been too large to copy. That lost the tape service's log, and the samples of `status` but for one in 15.
 So the drives' rows come from the storage nodes' logs: a read is taken to end when its file begins to arrive, and the run to begin 5 s before the first read.
 
-## The next question for separate machines
-
-With the new scheduler, mirrors of much-read files, and tasks that share a file on one worker: does the job hold 7 GB/s for five minutes, while the leader and a storage node are killed? Do files of 2 GB now do as well?
+The report first counted a read's whole span as reading, and gave 95% where the rate showed 82. That span includes the time for which the drive was held.

@@ -114,8 +114,10 @@ def report(records: Path) -> None:
     }
     tables.finishing("s", ends)
     until = ends["drives read"].quantile(0.9)
-    reading, mounting = _within(reads, "start_s", "end_s", until), len(mounts) * plan["mount_s"]
-    parts = {"reading": reading, "mounting": mounting}
+    # A read's own span includes the time for which its drive was held.
+    done = reads.filter(col("end_s") <= until).join(firsts.select("file", "size"), on="file")
+    reading_s = done["size"].sum() / plan["drive_bytes_per_s"]
+    parts = {"reading": reading_s, "mounting": len(mounts) * plan["mount_s"]}
     tables.shares("drives", parts, until * plan["drives"], "waiting for room or a receiver")
     steps = {
         "fetching": ("start", "began"),
