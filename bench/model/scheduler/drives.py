@@ -61,9 +61,10 @@ class Drives(Shares, Routes, Reading, Cuts, Price, SiteQueue):
     def mount(self, drive: int, visit: Visit) -> None:
         visit.drive, visit.since, self.mounted[drive] = drive, self.now, visit
         visit.busy_until = self.now + self.library["mount_s"]
-        self.queued.pop(visit, None)
         self.begin_turn(visit)
         self.at(visit.busy_until, self.advance, visit)
+        if self.queued.pop(visit, None):
+            self.queue_ahead(visit.turn.owner)
 
     def begin_turn(self, visit: Visit) -> None:
         turn = visit.turn
