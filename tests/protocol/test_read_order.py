@@ -4,6 +4,7 @@ from itertools import permutations
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from carousel.protocol.read_order import read_order
 from carousel.protocol.tape import Serpentine, Timing
@@ -57,6 +58,17 @@ def test_every_file_is_ordered_once_though_files_coincide_or_lie_past_the_end(po
     for head in (0, 9e12, 4e13):
         order = read_order(WOUND, positions, [0] * len(positions), head)
         assert sorted(order) == list(range(len(positions)))
+
+
+def test_a_dense_pass_goes_by_position_though_its_estimated_positions_overlap():
+    order = read_order(WOUND, np.arange(500) * GB, np.full(500, 2 * GB))
+    assert order.tolist() == list(range(500))
+
+
+def test_a_site_that_orders_reads_itself_is_asked_by_position():
+    positions, sizes = scattered(50, 2 * GB)
+    order = read_order(replace(WOUND, reorders=True), positions, sizes)
+    assert (np.diff(positions[order]) > 0).all()
 
 
 def test_the_order_is_the_same_at_any_scale():

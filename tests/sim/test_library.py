@@ -52,6 +52,14 @@ def test_plan_and_the_simulator_agree_that_sparse_reads_of_serpentine_tape_are_s
     assert "multiple of 4" in shell(*plan, "--serpentine", 7, "6TB", status=2)
 
 
+@pytest.mark.parametrize("steering", ["0", "1"])
+def test_a_site_that_reorders_gets_whole_visits(tmp_path, monkeypatch, steering):
+    monkeypatch.setenv("CAROUSEL_STEERING", steering)
+    folder = workload(tmp_path, "sparse", cap_tb=400, files=26_000, cartridges=12)
+    keys = {"drives": 2, "wraps": 112, "cartridge_bytes": 6_700 * 10**9}
+    assert simulated_s(folder, **keys, reorders=True) < 1.02 * simulated_s(folder, **keys)
+
+
 def test_a_sparse_sweep_of_tasks_with_two_inputs_is_reordered_too(tmp_path, monkeypatch):
     monkeypatch.setenv("CAROUSEL_STEERING", "1")
     folder = workload(tmp_path, "sparse", cap_tb=400, files=8_800, cartridges=4)

@@ -4,7 +4,7 @@ from collections.abc import Collection, Sequence
 
 import numpy as np
 
-from carousel.protocol.read_order import read_order
+from carousel.protocol.read_order import quickest_order
 from carousel.protocol.travel import hop_s, leave_s, read_s, travel_s, visit_s
 from scheduler.state import State
 
@@ -16,7 +16,7 @@ class Price(State):
         listed = sorted(files, key=lambda file: (at[file] < head, at[file]))
         if len(listed) < 2 or not self.timing.serpentine:
             return listed
-        order = read_order(self.timing, *self.extents(listed), head)
+        order = quickest_order(self.timing, *self.extents(listed), head)
         return [listed[number] for number in order.tolist()]
 
     def extents(self, files: Sequence[int]) -> tuple[list[int], list[int]]:

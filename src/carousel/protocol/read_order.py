@@ -25,6 +25,18 @@ ROUNDING = 1e-6  # of the longest move
 def read_order(
     timing: Timing, positions: npt.ArrayLike, sizes: npt.ArrayLike, head: float = 0
 ) -> Ints:
+    """Return the indices of these files, in the order in which to ask for them.
+
+    A site that reorders is asked by position, since it knows the wraps and we may only guess.
+    """
+    if timing.reorders:
+        return np.argsort(np.asarray(positions), kind="stable")
+    return quickest_order(timing, positions, sizes, head)
+
+
+def quickest_order(
+    timing: Timing, positions: npt.ArrayLike, sizes: npt.ArrayLike, head: float = 0
+) -> Ints:
     """Return the indices of these files, in the order that soonest frees the drive.
 
     The drive starts at `head`, and rewinds at the end. The order is never slower than that of
@@ -35,7 +47,8 @@ def read_order(
     if len(files) < 2 or not (timing.serpentine or head):
         return files
     starts, lengths = starts[files], np.asarray(sizes, np.float64)[files]
-    ends, ahead = starts + lengths, int(np.searchsorted(starts, head))
+    ends = np.minimum(starts + lengths, np.append(starts[1:], np.inf))  # estimates may overlap
+    ahead = int(np.searchsorted(starts, head))
     if tape := timing.serpentine:
         order = _by_runs(timing, tape, starts, ends, head, ahead)
     else:

@@ -12,7 +12,7 @@ from enum import Enum, auto
 from heapq import heappop, heappush
 from typing import Literal, Protocol
 
-from carousel.protocol.read_order import read_order
+from carousel.protocol.read_order import quickest_order
 from carousel.protocol.tape import Drive, Read, ReadFailure, Recall, TapeReport, Timing, Visit
 from carousel.protocol.travel import leave_s, read_s, travel_s
 
@@ -278,7 +278,7 @@ class Drives:
         if visit.unordered and visit.queue and drive.step is not _LOCATING:
             extents = list(visit.queue)
             positions, sizes, _ = zip(*extents, strict=True)
-            order = read_order(self.timing, positions, sizes, drive.head).tolist()
+            order = quickest_order(self.timing, positions, sizes, drive.head).tolist()
             visit.queue, visit.unordered = deque([extents[at] for at in order]), False
         queue = visit.queue
         while queue:
