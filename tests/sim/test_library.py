@@ -16,10 +16,14 @@ from tests.support.clusters import Shell
 from tests.support.workloads import workload
 
 
-def simulated_s(folder, **library):
+def simulated(folder, **library):
     plain = scenario.load(folder)
     site = dataclasses.replace(plain, library=msgspec.structs.replace(plain.library, **library))
-    return world.simulate(site, Scheduler).summary.end_s
+    return world.simulate(site, Scheduler).summary
+
+
+def simulated_s(folder, **library):
+    return simulated(folder, **library).end_s
 
 
 @pytest.mark.parametrize("name", ["helix", "sparse"])
@@ -57,7 +61,8 @@ def test_a_site_that_reorders_gets_whole_visits(tmp_path, monkeypatch, steering)
     monkeypatch.setenv("CAROUSEL_STEERING", steering)
     folder = workload(tmp_path, "sparse", cap_tb=400, files=26_000, cartridges=12)
     keys = {"drives": 2, "wraps": 112, "cartridge_bytes": 6_700 * 10**9}
-    assert simulated_s(folder, **keys, reorders=True) < 1.02 * simulated_s(folder, **keys)
+    ours, its = (simulated(folder, **keys, reorders=it).drive_time for it in (False, True))
+    assert its.locating_s < 1.02 * ours.locating_s
 
 
 def test_a_sparse_sweep_of_tasks_with_two_inputs_is_reordered_too(tmp_path, monkeypatch):

@@ -80,6 +80,11 @@ class Timing(Row):
     file_s: float = 0  # for each file, beside its bytes
     reorders: bool = False  # the site chooses the order of the reads that a visit has queued
 
+    @property
+    def orders_whole_visits(self) -> bool:
+        """Whether the site reads sooner if it has all of a visit's reads at once."""
+        return self.reorders and self.serpentine is not None
+
 
 class Read(Row):
     """Make `copy` of `file` on `node`. The leader has set the space aside already."""

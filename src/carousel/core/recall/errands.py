@@ -367,7 +367,8 @@ class Errands:
             return
         while not errand.files and self._load_next(errand):
             pass
-        most_bytes = np.inf if _waits_anyway(timing) else short_order_bytes(timing)
+        whole = _waits_anyway(timing) or timing.orders_whole_visits
+        most_bytes = np.inf if whole else short_order_bytes(timing)
         while errand.files and self._orders.allowance and len(visit.pending) < MAX_READS_AHEAD:
             if visit.pending_bytes >= most_bytes and len(visit.pending) >= FEW_READS:
                 break

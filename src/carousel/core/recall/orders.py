@@ -81,7 +81,7 @@ class Orders:
         free_bytes = min(self._buffer.free_bytes, course.window_bytes(route.campaign))
         ahead_bytes = max(AHEAD_FRACTION * free_bytes / self._drives, self._few_bytes)
         self._ahead_bytes = ahead_bytes * (1 if visit.mounted else UNMOUNTED_FRACTION)
-        if self._short and timing and not timing.mount_rule:
+        if self._short and timing and not (timing.mount_rule or timing.orders_whole_visits):
             self._ahead_bytes = ahead_bytes = min(ahead_bytes, short_order_bytes(timing))
         visit.low_bytes = max(ahead_bytes * 2 / 3, self._few_bytes)
 

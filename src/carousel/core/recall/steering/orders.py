@@ -48,8 +48,7 @@ class Orders:
         self._start_bytes = START_FRACTION * room_bytes / scale.drives
         least_bytes = max(short_order_bytes(timing), mount_rule.least_order_bytes(timing))
         self._ahead_bytes = least_bytes = min(least_bytes, self._start_bytes)
-        site_orders = timing.reorders and timing.serpentine  # so it needs to see the whole visit
-        if timing.mount_rule or site_orders or (visit.mounted and not short):
+        if timing.mount_rule or timing.orders_whole_visits or (visit.mounted and not short):
             ahead_bytes = AHEAD_FRACTION * min(self._books.free_bytes, window_bytes) / scale.drives
             self._ahead_bytes = max(ahead_bytes, least_bytes)
         visit.want_more(max(self._ahead_bytes * 2 / 3, mount_rule.least_order_bytes(timing)))
