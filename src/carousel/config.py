@@ -95,7 +95,9 @@ class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
     locate_s: Annotated[float, Meta(ge=0)] = 3
     locate_bytes_per_s: Seconds = 70e9
     file_s: Wait = 0  # for each file that is read, beside its bytes
-    reorders: bool = False  # it reads a cartridge's queue in an order of its own
+    # It reads a cartridge's queue in an order of its own. `init` writes no None, so a table that is
+    # edited for a real site gets the gateway's default.
+    reorders: bool | None = None
     wraps: Wraps | None = None  # of serpentine tape, whose costs replace the two above
     cartridge_bytes: Positive | None = None  # what all those wraps hold, and so a tranche
     # A cartridge is mounted once this much is queued for it, or a request is this old.
@@ -130,7 +132,7 @@ class GatewayConfig(TapeConfig, frozen=True, kw_only=True):
 
     staged_bytes: Positive  # the most that we keep requested at the site and not yet released
     mount_age_s: Wait | None = SITE_MOUNT_AGE_S
-    reorders: bool = True
+    reorders: bool | None = True
     request_files: Positive = 200
     open_requests: Positive | None = None  # unfinished at the site; the default is the adapter's
     poll_s: Seconds = 60  # at full scale

@@ -49,7 +49,7 @@ def timing_of(config: TapeConfig, time_scale: float = 1, size_scale: float = 1) 
         rule,
         time_scale,
         config.file_s / time_scale,
-        config.reorders,
+        bool(config.reorders),
     )
 
 
@@ -77,7 +77,7 @@ class Machine(ABC):
     ) -> None:
         self.config, self.events = config, events
         self.shelf = Shelf(folder)
-        timing = replace(timing_of(config), reorders=reorder or config.reorders)
+        timing = replace(timing_of(config), reorders=reorder or bool(config.reorders))
         self.drives = Drives(timing, config.drives, self)
         self._origin_wall_s, self._origin_s = time.time(), time.monotonic()
         self._timer: asyncio.TimerHandle | None = None

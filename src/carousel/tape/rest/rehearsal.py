@@ -38,7 +38,7 @@ def prepare(
     given = {key: value for key, value in msgspec.to_builtins(library).items() if value is not None}
     files.write_atomic(folder / LIBRARY_FILE, msgspec.toml.encode(given | {"path": "."}))
     costs = {key: value for key, value in given.items() if key in TapeConfig.__struct_fields__}
-    del costs["reorders"]  # a site always does
+    costs.pop("reorders", None)  # a site always does
     config = RestConfig(
         url=f"http://{HOST}:{port}",
         staged_bytes=staged_bytes,
