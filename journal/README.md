@@ -245,3 +245,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [steering-against-the-tests](steering-against-the-tests.md) | What the tests of steps, holds and `why` found in the steering |
 | [functions-that-import](functions-that-import.md) | A library that a call imports is part of the import |
 | [short-tasks](short-tasks.md) | Short tasks run in batches |
+| [serpentine-rules](serpentine-rules.md) | The scheduler's rules on serpentine tape, and under a site's mount rules |
