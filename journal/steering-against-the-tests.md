@@ -1,7 +1,7 @@
 # What the tests of steps, holds and `why` found in the steering
 
 The steering was tuned on simulated weeks, in which the buffer holds many thousands of files and a sick campaign recovers in the end.
-The tests of 0.5.0 use buffers of 12 to 120 files, and campaigns that never recover. With the steering, 37 of the 1,101 tests of views, campaigns, steps, tasks and the catalog failed.
+The tests of 0.5.0 use buffers of 12 to 120 files, and campaigns that never recover. With the steering, 41 of the 1,102 tests of views, campaigns, steps, tasks and the catalog failed.
 Most failures were faults of the steering.
 
 ## Faults that the tests showed
@@ -22,7 +22,7 @@ and queued a visit too many. With the search stopped there, the scene takes 5,25
 
 ## Faults that no test showed
 
-The manual says that a sick campaign delays only the tasks that share its files. About 80 random small sites put that to both schedulers.
+The manual says that a sick campaign delays only the tasks that share its files. About 150 random small sites put that to both schedulers.
 Each had one campaign that was paused, workerless, hung, slow, held or failing, and a healthy one that shared some of its files.
 
 - **A linked sharer with a full window stopped every task of the healthy campaign.** A sweep waits for a sharer's room, so that the two stay together.

@@ -85,7 +85,7 @@ def _on_hold(look: Look, queue: TaskQueue, behind: int | None) -> Block:
         return reads.blaming(kinds.SHARER_STANDS, queue, [look.queues[behind]], sure=True)
     lacks_inputs = campaign.step and campaign.facts.counts[TaskState.UNREADABLE]
     held = (
-        steps.for_its_owner(campaign)
+        steps.for_lacking_inputs(look, queue)
         if lacks_inputs
         else attempts.held_tasks(look, queue, stops=True)
     )

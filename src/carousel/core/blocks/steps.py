@@ -65,7 +65,7 @@ def stopped_by_parent(look: Look, queue: TaskQueue) -> Block | None:
             return behind(look, queue, reader.step.parent)
         if not len(hopeless):
             return None
-        return replace(_hold(look, reader) or for_its_owner(campaign), sure=True)
+        return for_lacking_inputs(look, queue)
     if look.recall.is_backed_up(queue) and len(reader.follower.hopeless()):
         if (hold := _hold(look, reader)) and hold.sure:
             return hold
@@ -119,6 +119,12 @@ def for_its_owner(step: Campaign) -> Block:
     return kinds.STEP_TASKS_HELD(
         step.name, tasks=counts[TaskState.HELD] + counts[TaskState.DEFERRED]
     )
+
+
+def for_lacking_inputs(look: Look, queue: TaskQueue) -> Block:
+    """Return the block of a step that has stopped for tasks whose inputs are gone or unsuited."""
+    reader = look.of.production.readers.get(queue.id)
+    return replace((reader and _hold(look, reader)) or for_its_owner(queue.campaign), sure=True)
 
 
 def earlier_cuts(look: Look, queue: TaskQueue) -> Block | None:
