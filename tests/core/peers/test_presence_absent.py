@@ -176,10 +176,11 @@ def test_a_buffer_that_drains_for_a_new_plan_does_not_wait_for_an_absent_node():
     site.submit("all", each(range(100)))
     site.wait(150)
     node = site.nodes.storage["s1"]
+    site.until(lambda: node.staged)
     mute(site, node)
     scheduler = site.engine.scheduler
     assert scheduler.buffer.deleting
-    scheduler.admission.frozen = True
+    scheduler.guarded.frozen = True
     site.wait(GRACE_S / 2)
     assert site.status("all").committed >= 100 - len(node.staged)
 

@@ -143,7 +143,8 @@ def test_new_nodes_get_the_rest_of_the_cap_once_all_that_had_a_share_are_written
     site.nodes.storage["s1"].kill(site.now)
     site.wait(100)
     add_node(site, "s4", 4)
-    site.finish()
+    site.finish("pairs")
+    site.until(lambda: not any(it.used_bytes for it in site.nodes.storage.values() if it.alive))
 
 
 @pytest.mark.old_scheduler

@@ -139,7 +139,7 @@ class Room:
         for need, unread_bytes in well.items():
             task_bytes = need.index.largest_bytes if need.index else 0
             held_bytes = need.opened_bytes - need.queue.held_bytes
-            if task_bytes <= most_bytes:
+            if task_bytes - need.pinned_bytes <= most_bytes:  # its pins may be that task's
                 reserves[need] = max(max(task_bytes, part * unread_bytes) - held_bytes, 0)
         return reserves
 
@@ -414,12 +414,10 @@ class Room:
         idle_bytes = books.pinned_bytes + self.backlog_bytes
         if queue.standing and not (queue.stalled or other.is_request):
             return idle_bytes < SPILL_HELD * cap  # what is on its way will run
-        idle_bytes += other.unready_bytes
+        idle_bytes += other.unready_bytes + queue.task_bytes * bool(books.linked)
         most = SPILL_BUSY if self.has_requests() or books.linked else SPILL
         return (
-            welcome.spills
-            and (queue.standing or bool(queue.resting))
-            and idle_bytes + queue.task_bytes < most * cap
+            welcome.spills and (queue.standing or bool(queue.resting)) and idle_bytes < most * cap
         )
 
     def find_sharer(self, need: Need, new: list[int], welcome: Welcome) -> Need | None:

@@ -84,6 +84,7 @@ class Steering(Guarded):
         self._weighed_bytes = 0.0  # read and committed, when the steps were last weighed
         self._seen: object = None  # the room and the backlog, when sleepers were last woken
         self._cap_bytes = 0  # at the last decision
+        self._stalled: dict[Need, None] = {}  # of those that hold room, when last looked for
         self._epoch = 0  # the room's, when the slots were last shared
         self._resting: set[int] = set()  # the cartridges that rested then
         self._is_stirred = True  # something that limits the visits has changed
@@ -365,6 +366,8 @@ class Steering(Guarded):
             self._routes.awaits_line = self.awaits_line()
             self._weigh_steps(is_tick)
             self.room.begin_step(knows_backlogs=self._knows_backlogs)
+            if is_stirred:
+                self._drop_stalled_debts()
             self._pack()
             if self._epoch != self.room.epoch:
                 self._epoch = self.room.epoch
@@ -481,10 +484,13 @@ class Steering(Guarded):
             room.try_open(*head, head[0], Welcome())
 
     def _drop_stalled_debts(self) -> None:
-        """What only a stalled campaign waits for would stand idle once it was read."""
-        books = self.books
-        for need in [need for need in self.room.busy if need.owed and need.queue.stalled]:
-            if not need.queue.failing and self.room.is_backed_up(need, STALLED):
+        """What only a stalled campaign waits for would stand idle once it was read. As it stalls,
+        the tasks that are on their way count as its backlog.
+        """
+        books, room, known = self.books, self.room, self._stalled
+        self._stalled = {need: None for need in room.busy if need.queue.stalled}
+        for need in [need for need in self._stalled if need.owed and not need.queue.failing]:
+            if room.is_backed_up(need, STALLED) or not (need in known or room.room_for(need)):
                 debts = (it for files in need.owed.values() for it in files)
                 books.unsure += books.drop_debts(filter(self._is_for_the_stalled, debts))
         self._recount()
