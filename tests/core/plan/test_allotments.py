@@ -170,6 +170,7 @@ def test_a_short_campaign_on_a_full_pool_ends_early_and_the_long_one_advances_me
     assert site.ends["short"] < 2 * 200 * 100 / 12 and site.status("long").committed
 
 
+@pytest.mark.old_scheduler
 def test_a_quick_first_task_does_not_mark_a_campaign_as_slow():
     site = Site(tidy(600), drives=1)
     site.submit("all", each(range(600)), seconds=[2] * 3 + [30] * 597)

@@ -28,11 +28,11 @@ def far_files(site):
 
 def test_a_request_takes_a_drive_at_once_and_the_sweep_reads_on_where_it_ends():
     site = site_with_production()
-    plan, file = site.engine.scheduler.admission.progress, far_files(site)[0] - 300
+    plan, file = site.engine.scheduler.guarded.plan, far_files(site)[0] - 300
     site.submit("one", [[file]])
     site.until(lambda: "one" in site.ends, within_s=2 * VISIT_S + 20)
     site.wait(20 * READ_S)
-    assert site.reads[file + 1] and site.engine.scheduler.admission.progress is plan
+    assert site.reads[file + 1] and site.engine.scheduler.guarded.plan is plan
     site.finish()
     assert set(site.reads.values()) == {1}
 
@@ -107,9 +107,9 @@ def test_a_request_with_several_inputs_needs_no_plan_beside_a_large_one(fail_ove
     site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,), 2, {"grid": (4, 10)})
     site.submit("pairs", [[file, file + 1] for file in range(0, 3_000, 2)])
     site.wait(200)
-    plan = site.engine.scheduler.admission.progress
+    plan = site.engine.scheduler.guarded.plan
     site.submit("wide", [[1_799, 2_399, 5_999], [2_999, 5_999]])
-    assert site.engine.scheduler.admission.progress is plan
+    assert site.engine.scheduler.guarded.plan is plan
     assert list(site.engine.scheduler.queues.booked) == [1]
     if fail_over:
         site.wait(60)

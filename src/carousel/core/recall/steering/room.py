@@ -16,6 +16,7 @@ from carousel.core.recall.steering.line import Line, first_of, head_of
 from carousel.core.recall.steering.needs import WAITING, Account, Need, Refusal
 from carousel.core.recall.steering.scale import Scale
 from carousel.core.tasks.attempts import NOT_STARTED
+from carousel.core.tasks.blame import BREAKER_TASKS
 from carousel.core.tasks.queues import MAX_READY, TaskQueues
 
 REQUEST = 1 / 3  # of the cap: a campaign with less input is a request; with twice, if it is raised
@@ -153,7 +154,8 @@ class Room:
 
     def _weigh(self, need: Need) -> bool:
         queue, task_bytes = need.queue, need.queue.task_bytes
-        unlisted = sum(map(len, queue.bulk)) + len(queue.parked)
+        # Reads go on until enough tasks have failed to tell an outage from bad files.
+        unlisted = sum(map(len, queue.bulk)) + max(len(queue.parked) - BREAKER_TASKS, 0)
         need.backlog_bytes = queue.pinned_bytes + unlisted * task_bytes + self._unfed_bytes(need)
         need.working_bytes = queue.running_bytes
         if not (need.ordered_bytes or need.owed):
