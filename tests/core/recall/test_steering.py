@@ -95,3 +95,15 @@ def test_a_request_that_came_while_the_drives_were_lent_is_as_quick_as_any():
         return site.engine.scheduler.steering.books.needs[1].haste_s
 
     assert haste_s(lent=True) == haste_s(lent=False)
+
+
+def test_paused_requests_get_drives_only_after_one_that_can_run():
+    site = Site(tidy(400, 10), shares=(200, 200, 200), drives=1)
+    site.command(Limit(drives=0))
+    for first in range(0, 400, 10):
+        site.submit(f"r{first}", each(range(first, first + 2)))
+        site.tell(f"r{first}", "pause")
+    site.tell("r390", "resume")
+    site.command(Limit(drives=1))
+    site.finish("r390")
+    assert site.read_order[:2] == [390, 391]

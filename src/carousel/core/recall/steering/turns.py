@@ -127,9 +127,8 @@ class Turns:
         is_short = supply < STARVING * pace and not queue.stalled
         is_short &= self._context.now >= need.served_at + scale.tick_s
         need.starving = (need.critical or need.pressed) and is_short and not self.is_quick(need)
-        if supply > SATED * pace / max(need.uptime, 1 / 2) or (
-            need.backlog_bytes and queue.stalled
-        ):
+        is_idle = queue.campaign.facts.paused or (need.backlog_bytes and queue.stalled)
+        if is_idle or supply > SATED * pace / max(need.uptime, 1 / 2):
             return Claim.SATED
         has_slots = queue.listed <= len(queue.runs) + FEW_READY
         return Claim.CUTS if need.starving or (self.is_quick(need) and has_slots) else Claim.WAITS
