@@ -24,6 +24,7 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.readers import WIDE_READERS
 
 _UP_TO_OWNERS = ("owner", "held", "cartridge", "breaker", "outputs")  # limits; workers come unasked
+HOLDS_PER_LOOK, TROUBLED_PER_LOOK = 20, 200  # in a crowd, looks are spaced by these counts
 SETTLING_FACTOR = 4  # times the patience with tape: by then, nothing changes by time alone
 
 
@@ -49,12 +50,14 @@ class Holds:
         for queue in filter(self._is_stopped, self._of.queues.troubled.values()):
             since, tasks = before.get(queue, (now, queue.open_tasks))
             self._stopped[queue] = since if tasks == queue.open_tasks else now, queue.open_tasks
+        looks = (len(self._stopped) + len(self._held)) / HOLDS_PER_LOOK
+        looks = math.ceil(looks) + len(self._of.queues.troubled) // TROUBLED_PER_LOOK
+        self._next_at = now + looks * context.durations.hold_look_s
         if not (self._stopped or self._held):
             return
-        self._next_at, look = now + context.durations.hold_look_s, Look(context, self._of)
         for queue in list(self._held):  # a laden campaign comes before those behind it
             self._review_hold(queue)
-        patience_s = look.stalls.tape_patience_s()
+        patience_s = self._of.figures.stalls.tape_patience_s()
         dues = {queue: since + patience_s for queue, (since, _) in self._stopped.items()}
         for queue in [it for it, due_at in dues.items() if due_at <= now]:
             self._consider(Look(context, self._of), queue)
