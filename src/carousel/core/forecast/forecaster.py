@@ -244,8 +244,10 @@ def _lacks_files(queue: TaskQueue) -> bool:
 
 
 def _uncommitted_bytes(queue: TaskQueue) -> int:
-    facts = queue.campaign.facts
-    return facts.input_bytes - facts.committed_input_bytes
+    facts, step = queue.campaign.facts, queue.campaign.step
+    if step and not step.raw:  # a redone task commits its input again, which counts only once
+        return max(facts.input_bytes, 0) * (step.count - committed(queue)) // max(step.keys, 1)
+    return max(facts.input_bytes - facts.committed_input_bytes, 0)
 
 
 def _left_bytes(queue: TaskQueue) -> float:
