@@ -78,3 +78,17 @@ def test_a_sparse_sweep_of_tasks_with_two_inputs_is_reordered_too(tmp_path, monk
     timing, visits = timing_of(LibraryConfig(**keys)), picked.sort("position").group_by("cartridge")
     by_position_s = sum(visit_s(timing, its["position"], its["size"]) for _, its in visits)
     assert simulated_s(folder, drives=1, **keys) < 0.7 * by_position_s
+
+
+def test_under_a_mount_rule_a_request_gets_a_drive_as_soon_as_it_is_old_enough(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setenv("CAROUSEL_STEERING", "1")
+    folder = workload(tmp_path, "helix", cap_tb=40, files=3_000, cartridges=12)
+    files = pl.read_parquet(folder / "inventory.parquet").unique("cartridge", keep="last")
+    tasks = files.sort("cartridge").select(task="cartridge", file="file", seconds=60.0)
+    tasks.write_parquet(folder / "ask.parquet")
+    ask = '[[campaign]]\nname = "ask"\ntasks = "ask.parquet"\nstart_s = 7200\ngroup = "users"\n'
+    (spec := folder / "scenario.toml").write_text(f"{spec.read_text()}\n{ask}")
+    summary = simulated(folder, drives=4, mount_age_s=3_600, others_mount_s=1_800)
+    assert summary.campaigns[-1].end_s - 7_200 < 2.5 * 3_600

@@ -202,8 +202,11 @@ class Guarded(ABC):
                 self._visits.withdraw(visit)
         self.reconsider()
 
-    def may_queue(self, library: Library) -> bool:
-        """The library chooses the drives, so only the number of visits can keep it to a limit."""
+    def may_queue(self, library: Library, *, counts_full: bool = True) -> bool:
+        """The library chooses the drives, so only the number of visits can keep it to a limit.
+
+        Without `counts_full`, visits that a site would mount at once leave room for shorter ones.
+        """
         visits, limit = self._visits, self._context.catalog.site.drive_limit
         waiting, drives = visits.open_in[library].values(), self.drives_in(library)
         if not library.obstacles.may_visit:
@@ -214,6 +217,6 @@ class Guarded(ABC):
                 return False
         if limit is not None and limit < visits.drive_count:
             return len(waiting) < drives and not self.at_limit
-        return len(waiting) < 2 * drives or mount_rule.queue_is_short(
-            library.timing, waiting, drives
-        )
+        counted = (v for v in waiting if counts_full or mount_rule.waits_for_age(library.timing, v))
+        is_few = len(waiting) < 2 * drives
+        return is_few or mount_rule.queue_is_short(library.timing, counted, drives)

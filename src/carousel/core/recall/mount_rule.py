@@ -11,6 +11,14 @@ def least_order_bytes(timing: Timing) -> float:
     return timing.mount_rule.bytes if timing.mount_rule else 0
 
 
+def waits_for_age(timing: Timing | None, visit: Visit) -> bool:
+    """Whether the visit has too little on order to be mounted before it is old enough."""
+    rule = timing and timing.mount_rule
+    if not rule or visit.mounted:
+        return False
+    return visit.pending_bytes < rule.bytes and len(visit.pending) < rule.files
+
+
 def queue_is_short(timing: Timing | None, visits: Iterable[Visit], drives: int) -> bool:
     """Whether the drives would be through the waiting visits before a new one was old enough.
 

@@ -9,6 +9,7 @@ from itertools import islice
 import numpy as np
 
 from carousel.core.context import Context
+from carousel.core.recall import mount_rule
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
@@ -43,6 +44,8 @@ class Mount:
     dry_at: float = math.inf  # when the reads on order should be over
     look_at: float = math.inf  # when its next turn is to be chosen
     latest: float = math.inf  # when it must have a drive, if it is one too many
+    due_at: float = 0  # when the site's rule allows it a drive
+    asker: Need | None = None  # the quick campaign for which it waits until then
     is_cut: bool = False
     is_parked: bool = False  # it has nothing to read, and keeps its drive while it waits for room
 
@@ -133,6 +136,9 @@ class Drives:
         """Return the drives that have no visit, or that soon will not. It may be negative."""
         visits = self._visits
         spare = self._guarded.drives_in(library) - len(visits.feeding_in[library])
+        if library.timing and library.timing.mount_rule:  # those that wait for it take no drive yet
+            fed = filter(None, map(self.mounts.get, visits.feeding_in[library]))
+            spare += sum([it.due_at > self._context.now and not it.visit.mounted for it in fed])
         if len(visits.open_in[library]) > len(visits.feeding_in[library]):
             soon = self._context.now + self._scale.toll_s
             for mount in map(self.mounts.get, visits.open_in[library].keys() - visits.feeding):
@@ -152,7 +158,8 @@ class Drives:
                 self._close(min(parked, key=lambda mount: len(mount.visit.pending)))
 
     def _may_begin(self, library: Library) -> bool:
-        return bool(self._tries and self._orders.allowance) and self._guarded.may_queue(library)
+        may_try = bool(self._tries and self._orders.allowance)
+        return may_try and self._guarded.may_queue(library, counts_full=False)
 
     def _begin_any(self, library: Library) -> Mount | None:
         """Serve claimants while a drive is free or waits for room, until one needs a mount."""
@@ -213,15 +220,21 @@ class Drives:
         """Open a visit for a turn, unless no read can be ordered."""
         mount, reads = Mount(self._visits.new(turn.cartridge), turn), list[Read]()
         mount.visit.more = True
-        is_done = self._fill(mount, turn, reads)
+        self._fill(mount, turn, reads)
         if not reads:
             turn.owner.refusal = turn.owner.refusal or Refusal(Cause.ROOM, turn.owner)
             return None
         self.mounts[mount.visit.id] = self._on[turn.cartridge] = mount
         self._begin_turn(mount, turn)
-        if is_done and not turn.blocked and self._timing(mount).mount_rule:
-            mount.visit.more = False
-            self._end_turn(mount)
+        # It stays open while it waits, so that others who want the cartridge can follow it.
+        rule = self._timing(mount).mount_rule
+        if rule and mount_rule.waits_for_age(self._timing(mount), mount.visit):
+            mount.due_at = self._context.now + rule.age_s
+            if turn.is_quick:
+                mount.asker = turn.owner
+                self._context.timers.set(mount.due_at, self._come_due, mount)
+        elif rule and turn.is_quick:
+            mount.asker = turn.owner
         self._visits.order(mount.visit, reads)
         return mount
 
@@ -238,6 +251,9 @@ class Drives:
         self._context.timers.set(when, self._recheck)
 
     def _recheck(self) -> None:
+        self._turns.recheck = True
+
+    def _come_due(self, mount: Mount) -> None:
         self._turns.recheck = True
 
     def _has_read(self, mount: Mount) -> bool:
@@ -400,7 +416,10 @@ class Drives:
 
     def _preempt(self, library: Library) -> None:
         """Find a drive for each claimant that may cut: one that is free soon, or by a cut."""
-        turns = self._turns
+        turns, limit = self._turns, self._context.catalog.site.drive_limit
+        if library.timing and library.timing.mount_rule and limit is None:
+            self._preempt_at_site(library)
+            return
         while self._tries and (first := turns.claimant(library)) and first[1] is Claim.CUTS:
             if not (victim := self._victim(first[0], library)):
                 break
@@ -413,6 +432,31 @@ class Drives:
                 mount.latest = self._cut_at(victim) + WAIT * self._waste_s(victim)
                 self._make_way(library, victim)
         self._make_way(library)
+
+    def _preempt_at_site(self, library: Library) -> None:
+        """Under a mount rule, queue quick campaigns' visits at once, and cut once they are due.
+
+        The site gives each free drive to the oldest visit that is due.
+        """
+        turns, now = self._turns, self._context.now
+        while self._may_begin(library) and (first := turns.claimant(library)):
+            if first[1] is not Claim.CUTS or not turns.is_quick(first[0]):
+                break
+            self._serve(first[0], library)
+        mounts = [self.mounts[number] for number in self._visits.open_in[library]]
+        latest = now + WAIT * self._scale.toll_s
+        kept = [it for it in mounts if it.visit.mounted and not self._leaves_by(it, latest)]
+        spare = self._guarded.drives_in(library) - len(kept)
+        for mount in (it for it in mounts if not it.visit.mounted and it.due_at <= now):
+            spare -= 1
+            asker = mount.asker if spare < 0 else None
+            if asker and (victim := self._victim(asker, library, mounted=True)):
+                self._cut(victim)
+                spare += 1
+
+    def _leaves_by(self, mount: Mount, latest: float) -> bool:
+        is_closed = mount.visit.id not in self._visits.feeding
+        return is_closed or self._free_at(mount) <= latest + self._scale.toll_s
 
     def _make_way(self, library: Library, known: Mount | None = None) -> None:
         """Cut a sweep short for each visit too many that would get its drive too late."""
@@ -434,12 +478,12 @@ class Drives:
             return math.inf
         return mount.dry_at + float(leave_s(self._timing(mount), mount.head))
 
-    def _victim(self, need: Need, library: Library) -> Mount | None:
+    def _victim(self, need: Need, library: Library, *, mounted: bool = False) -> Mount | None:
         """Return the visit that it costs least to cut short for the campaign."""
         allowed: dict[Need, bool] = {}
         best, chosen, toll_s = math.inf, None, self._scale.toll_s
         for mount in map(self.mounts.__getitem__, self._visits.feeding_in[library]):
-            if not (turn := mount.turn):
+            if not (turn := mount.turn) or (mounted and not mount.visit.mounted):
                 continue
             is_queued = not (mount.visit.mounted or turn.is_quick or mount.latest < math.inf)
             if not (is_queued or self._has_read(mount)):
