@@ -70,7 +70,7 @@ class Slots:
 
     def _load(self, need: Need) -> _Load:
         queue, facts = need.queue, need.queue.campaign.facts
-        open_bytes = facts.input_bytes - facts.committed_input_bytes
+        open_bytes = max(facts.input_bytes - facts.committed_input_bytes, 0)
         run_s = queue.times.mean_for(open_bytes / max(queue.open_tasks + queue.held, 1))
         if not queue.times.s_per_byte and queue.runs:  # they take at least as long as the oldest
             started = next(iter(queue.runs.values()))[0].started
