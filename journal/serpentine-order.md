@@ -59,7 +59,7 @@ The first version also shuffled a dense pass whose estimated positions overlappe
 ## The price without the order
 
 Forecasts and shares need the price of thousands of visits. In a good order, a move to another wrap costs about the same everywhere, so each file is charged the lesser of its move by position and `HOP_S`.
-The visit also winds once to its farthest file and back. Fits gave 12.0 s for a thousand files and 12.5 s for two hundred, and `HOP_S` is 12.2. From 10 to 100,000 files, the estimate is within 7% of the price.
+The visit also winds once to its farthest file and back. Fits gave 12.0 s for a thousand files and 12.5 s for two hundred. With the better order, `HOP_S` is 12.0. From 10 to 100,000 files, the estimate is within 7% of the price.
 
 ## In the scheduler
 

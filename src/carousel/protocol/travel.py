@@ -18,7 +18,7 @@ STEP_BACK_S = 11.32  # within a wrap
 END_TO_END_S = 104.3
 BANDS = 4
 # A move to another wrap, in a well-ordered visit. journal/serpentine-order.md has the fit.
-HOP_S = 12.2
+HOP_S = 12.0
 
 Numbers = Any  # a number, or an array of them
 
