@@ -105,7 +105,9 @@ def run(recorder: Recorder, folder: Path, files: int) -> None:
         return status.buffer.files == files and all(n.state == "up" for n in status.storage)
 
     def look(after: str, **facts: object) -> None:
-        on_disk = sum(len(os.listdir(buffer)) for buffer in buffers)
+        held = [int(name.split("-")[1]) for buffer in buffers for name in os.listdir(buffer)]
+        mirrored = [file for file in held if file < BUSY_FILES and after != "cancel"]
+        on_disk = len(held) - len(mirrored) + len(set(mirrored))  # a busy file may have mirrors
         recorder.add("hoard", after=after, files=files, on_disk=on_disk, **facts)
 
     with ExitStack() as stack:

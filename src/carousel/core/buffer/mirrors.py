@@ -139,8 +139,11 @@ class Mirroring:
         holders = [it for it in self._holders.items() if it[0].node.up and not it[0].node.departing]
         counts = Counter(file for _, holder in holders for file in holder.mirrors)
         for file in hottest.tolist():
+            if file not in counts and len(counts) >= MOST_FILES:
+                continue
             if (lacking := _mirrors_for(int(claims[file]), self._workers) - counts[file]) > 0:
                 self._order(self._buffer.by_file[file], lacking, holders)
+                counts[file] += lacking
         since = context.now - 2 * context.durations.move_s
         self._missed_since = {key: at for key, at in self._missed_since.items() if at > since}
         for file, shunned in self._missed_since:
