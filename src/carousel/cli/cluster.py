@@ -26,6 +26,7 @@ MAX_DEFAULT_SLOTS = 8
 DEFAULT_SLOTS = min(os.cpu_count() or 1, MAX_DEFAULT_SLOTS)
 TRIAL_TIME_SCALE = 100
 FOLDER_PAUSE_S = 0.1  # stands for a mount and a poll, where the archive is a plain folder
+FOLDER_BYTES_PER_S = 1e10  # the gateway asks for no file before a drive could have read it
 FOLDER_STAGED_BYTES = 10**15  # nothing is staged there, so no file is too large
 
 NodesArgument = Annotated[
@@ -152,6 +153,7 @@ def _plain_folder(root: Path, drives: int, is_buffer: bool) -> "CommandsConfig":
         root=str(root.resolve()),
         root_is_buffer=is_buffer or None,
         drives=drives,
+        drive_bytes_per_s=FOLDER_BYTES_PER_S,
         staged_bytes=FOLDER_STAGED_BYTES,
         poll_s=FOLDER_PAUSE_S,
         mount_s=FOLDER_PAUSE_S,
