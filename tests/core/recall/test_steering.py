@@ -2,7 +2,7 @@
 
 import pytest
 
-from carousel.protocol.commands import Limit
+from carousel.protocol.commands import Limit, SetGroup
 from tests.support.scheduler import READ_S, Site, each, groups, inventory, tidy
 
 FILES = 200
@@ -107,3 +107,12 @@ def test_paused_requests_get_drives_only_after_one_that_can_run():
     site.command(Limit(drives=1))
     site.finish("r390")
     assert site.read_order[:2] == [390, 391]
+
+
+def test_status_counts_the_drive_that_works_for_a_group():
+    site = Site(tidy(40), drives=1)
+    site.command(SetGroup(name="students", share=0.1))
+    site.join("ann", "students")
+    site.submit_as("ann", "reco", each(range(40)))
+    site.until(lambda: site.reads)
+    assert [row.drives for row in site.status().groups if row.name == "students"] == [1]
