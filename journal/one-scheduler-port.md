@@ -103,7 +103,11 @@ On the corners and the tables' workloads, with seed 1, the steering's last end i
 | `scattered` | 13.8 | 14.3 | 13.9 |
 | `sparse` | 0.84 | 0.91 | 0.91 |
 
-In `flood`, the p99 stretch is 436, against 439 for 0.5.0 and 434 for the model, all without `keep_for = "started"`.
+The loss in `sparse` is a task that straggles after the last read. On seeds 2 and 3 the steering takes 0.79 and 0.83 days, and the old scheduler 0.79 and 0.82.
+A wrong guess was that long cartridges began too late. Starting them earlier changed nothing. `outranked`, `analysis`, `deluge` and `series` have no result with the steering.
+
+The crowds' waits did not improve. The p99 stretch is 436 against 439 in `flood`, 17.8 against 17.7 in `monday`, and 3.1 for both in `picks`.
+The model has 434 in `flood`. All ran without `keep_for = "started"`.
 
 ## What it costs
 
