@@ -514,12 +514,16 @@ class Room:
         return True
 
     def _lacks_room(self, need: Need, task: int, size_bytes: int) -> bool:
-        """Room is kept for one campaign at a time that has nothing open."""
+        """Room is kept for one campaign at a time that has nothing open. It is not kept from
+        the line's first task, since that may be the only way to free pins.
+        """
         free, starved = float(self.free_bytes), self._starved
-        if starved and starved[0] is not need and self._working_bytes + self._books.unready_bytes:
+        is_head = need.linked and self.head() == (need, task)
+        is_moving = self._working_bytes + self._books.unready_bytes
+        if starved and starved[0] is not need and is_moving and not is_head:
             free -= starved[1]
         if need.has_opened:  # its first task may take what is kept for others
-            part = 1 if need.linked and self.head() == (need, task) else 1 / 2
+            part = 1 if is_head else 1 / 2
             free = min(free, max(self._space_for(need), part * (free - self.kept_from(need))))
         if size_bytes <= max(free, 0) and not self.is_full(need, 1):
             return False
