@@ -15,7 +15,8 @@ Most failures were faults of the steering.
 | 200 paused requests yielded one at a time, and the production never ended | Only the campaign in the last refusal was timed | Every sick campaign that shares a sample of the unread files is timed |
 | A cartridge was mounted 16 times in a row, for about one file each | Files on their way counted towards the limit for a sharer with held tasks | They do not count, since they will run. A sweep that held tasks had stopped may begin again in place |
 | Two cartridges took turns in one drive, for two files each | Room that came free opened a task on the route's next cartridge, which displaced the drive that waited for that room | The waiting drive is fed first: 26 mounts became 17, and 18 became 13, on ten cartridges |
-| Each failover read another file for a campaign whose tasks all fail | A new leader reads before it knows the backlogs | It does not for a failing or paused campaign |
+| Each failover read another file for a campaign whose tasks all fail | A new leader reads before it knows the backlogs | Until then, it books no file that a failing or paused campaign claims, and forces no task |
+| Three campaigns waited until an unrelated slow one had ended | Room was kept for a starved campaign's wide task while anything ran. That room could come only from the line's first task, which it kept out | The line's first task may take that room |
 
 The first cure for the waiting drive made one scene worse, 5,445 s against 5,392 allowed. The search for a claimant went on after the drive read again,
 and queued a visit too many. With the search stopped there, the scene takes 5,253 s and 10 mounts. The same site with no failing task takes 5,235 s.

@@ -329,8 +329,7 @@ class Room:
         return (it for it in kin if it.queue.standing and it is not need)
 
     def is_full(self, need: Need, part: float) -> bool:
-        is_sick = need.queue.failing or need.queue.campaign.facts.paused
-        if self.is_laden(need) or (is_sick and not self._knows_backlogs):
+        if self.is_laden(need):
             return True
         if not (need.backlog_bytes or need.has_opened):
             return need.is_request and self.is_backed_up(need, part)
@@ -513,6 +512,13 @@ class Room:
                 return False
         return True
 
+    def _awaits_backlogs(self, files: list[int]) -> bool:
+        """A new leader books nothing for a failing or paused campaign, whose backlog is unknown."""
+        if self._knows_backlogs:
+            return False
+        queues = (it.queue for file in files for it in self._books.claimants(file).owners)
+        return any(queue.failing or queue.campaign.facts.paused for queue in queues)
+
     def _lacks_room(self, need: Need, task: int, size_bytes: int) -> bool:
         """Room is kept for one campaign at a time that has nothing open. It is not kept from
         the line's first task, since that may be the only way to free pins.
@@ -541,7 +547,7 @@ class Room:
             return None
         if self._is_closed(new) or self._finds_no_gap(new):
             return Refusal(Cause.LIBRARY, need)
-        if self._lacks_room(need, task, sum(map(size, new))):
+        if self._lacks_room(need, task, sum(map(size, new))) or self._awaits_backlogs(new):
             return Refusal(Cause.ROOM, need)
         if other := self.find_sharer(need, new, welcome):
             return Refusal(Cause.SHARER, other)

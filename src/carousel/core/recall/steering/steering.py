@@ -529,7 +529,7 @@ class Steering(Guarded):
     def _find_the_way_out(self) -> None:
         """If nothing moves, drop all debts, and open the task that is sure to have room."""
         books, now = self.books, self._context.now
-        if not (books.linked or books.owed_on) or not self.quiet:
+        if not (self._knows_backlogs and (books.linked or books.owed_on) and self.quiet):
             return
         if now < (soonest := self._rescued_at + self.scale.retry_s):
             self._context.wake(soonest)
