@@ -19,6 +19,7 @@ from carousel.core.forecast.crew import Crew, Places
 from carousel.core.forecast.measures import Measures
 from carousel.core.forecast.model import USUAL_SPREAD, End, Floats, Site, Work
 from carousel.core.forecast.tape_times import USUAL_RUNS, Tape
+from carousel.core.recall.visits import Visit
 from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.core.tasks.runtimes import MIN_SAMPLES, OVERDUE_FACTOR
 from carousel.protocol.tape import is_tranche
@@ -195,7 +196,7 @@ class Forecaster:
         files = each_bytes * len(look.catalog.files) / max(look.catalog.files.total_bytes, 1)
         sizes = np.full(len(cartridges), each_bytes)
         tape_s, reading_s = tape.times(cartridges, sizes, min(max(files, 1), USUAL_RUNS))
-        visits = [it for it in self._of.visits.open.values() if it.pending] if coming_bytes else []
+        visits = self._visits_for(queue) if coming_bytes else []
         if visits and (timing := self._of.timing):
             ordered_s = (
                 min(coming_bytes, max(it.pending_bytes for it in visits)) / timing.drive_bytes_per_s
@@ -206,6 +207,18 @@ class Forecaster:
             reading_s = max(reading_s + all_s, ordered_s + mounting_s)
         first_s = 0 if queue.at_work else min(tape.mount_s(), reading_s)
         return replace(work, tape_s=tape_s, reading_s=reading_s, first_s=first_s)
+
+    def _visits_for(self, queue: TaskQueue) -> list[Visit]:
+        """Return the visits that have its files on order. For a long list, that may be any."""
+        visits, by_file, inputs = (
+            self._of.visits,
+            self._of.buffer.by_file,
+            queue.campaign.tasks.inputs,
+        )
+        if len(inputs) > MAX_EXAMINED:
+            return [visit for visit in visits.open.values() if visit.pending]
+        copies = filter(None, map(by_file.get, inputs.tolist()))
+        return [visits.visit_of[copy] for copy in copies if copy in visits.visit_of]
 
     def _unformed(self, queue: TaskQueue) -> int:
         """Return the tasks that a step has yet to form, if it goes on as it has."""

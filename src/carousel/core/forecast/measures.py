@@ -39,7 +39,9 @@ class Measures:
     def observe(self) -> None:
         now, before = self._context.now, self._tracks
         self._tracks = {}
-        for number, queue in self._of.queues.running.items():
+        queues = self._of.queues  # a campaign that only waits for tape is not among the running
+        waiting = {number: queues.live[number] for number in before if number in queues.live}
+        for number, queue in (waiting | queues.running).items():
             mark = _Mark(now, _done_bytes(queue))
             if queue.campaign.facts.paused or queue.only_probed or not mark.done_bytes:
                 continue

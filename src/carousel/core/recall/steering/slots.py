@@ -34,7 +34,9 @@ class Slots:
         self._books, self._turns = rules
 
     def share(self) -> None:
-        queues, needs = list(self._queues.running.values()), self._books.needs
+        needs = self._books.needs  # a production that only waits for tape is not among the running
+        productions = {number: it.queue for number, it in needs.items() if not it.is_request}
+        queues = list((productions | self._queues.running).values())
         priorities = [priority_for_slots(queue.campaign) for queue in queues]
         levels = {level: number for number, level in enumerate(sorted(set(priorities)))}
         worths = self._worths()
