@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from carousel.core.scheduler import Scheduler
+from carousel.protocol.commands import HoldCartridge
 from carousel.sim import scenario, world
 from carousel.sim.scenario import Event
 from tests.support.scheduler import FILE_BYTES, READ_S, Site, each, groups, inventory, tidy
@@ -168,6 +169,16 @@ def test_a_short_campaign_on_a_full_pool_ends_early_and_the_long_one_advances_me
     site.submit("short", each(range(1_000, 1_200)), seconds=100)
     site.finish("short")
     assert site.ends["short"] < 2 * 200 * 100 / 12 and site.status("long").committed
+
+
+def test_a_campaign_keeps_its_rank_for_slots_while_its_rival_only_waits_for_tape():
+    site = Site(tidy(400, 200))
+    site.command(HoldCartridge(cartridge="T0"))
+    site.submit("low", each(range(200)))
+    site.submit("high", each(range(200, 400)), priority=1)
+    site.wait(1_000)
+    queues = site.engine.scheduler.queues.all
+    assert queues[1].rank_weight == 16 * queues[0].rank_weight
 
 
 @pytest.mark.old_scheduler
