@@ -150,7 +150,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [a-bad-week](a-bad-week.md) | what an operator's bad week showed |
 | [from-the-manual](from-the-manual.md) | a production by a tester who had only the manual, and what it stumbled on |
 | [stalls](stalls.md) | noticing that a campaign has stopped |
-| [one-forecast](one-forecast.md) | one forecast, by replaying the scheduler's rules |
+| [one-forecast](one-forecast.md) | one forecast, by replaying the scheduler's rules. **Replaced** by [forecast-from-shares](forecast-from-shares.md) |
 | [forecast-errors](forecast-errors.md) | the kinds of forecast error, and how much of it is chance |
 | [what-is-in-the-way](what-is-in-the-way.md) | checking `why` against what would help; chains through committed tasks |
 | [forecast](forecast.md) | forecasting from a fixed plan. **Replaced** by [one-forecast](one-forecast.md) |

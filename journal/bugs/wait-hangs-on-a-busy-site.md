@@ -13,7 +13,9 @@ Found by a model tester, on real processes. Held tasks stop a campaign, and it b
 - Trusting every bar ended `wait` early on 2 of some 300 random sites: see [the design](../whom-a-campaign-waits-for.md).
 - Trusting such a lasting bar for tasks with several inputs too did so on 1 of 350 (seed 2088). Half-read tasks have ways past a bar. So both campaigns must have one input a task.
 
-## What is left
+## What was left
+
+[A recorded hold](../blocks.md) has since ended this, and the test below passes.
 
 On 4 of those 350 sites, a campaign became `held` only when the production had ended, and had not advanced meanwhile. They had tasks with several inputs, or room that several sick campaigns kept together.
 Whether such a campaign will advance depends on the budgets to come, and an early end gives `results(partial=True)` too few results. `a_wait_behind_held_pairs_ends_beside_a_barred_sharer_on_a_busy_site` is expected to fail.
