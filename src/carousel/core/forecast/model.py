@@ -20,7 +20,7 @@ Floats = NDArray[np.float64]
 
 # Until paces are known, campaigns are taken to share evenly. A higher priority gets so many times
 # as much, and a campaign that is under this fraction of a rival gets more in proportion.
-PRIORITY_FACTOR, SHORT_FRACTION = 4, 1 / 8
+PRIORITY_FACTOR, SHORT_FRACTION = 16, 1 / 8
 TRUSTED_RUNS = 10  # with fewer run times to go, a pace shows mostly how the campaign began
 PRIOR_FRACTION = 1 / 50  # of the guessed paces: so much is added to measured ones
 MOST_SLOWING = 3  # half-read tasks cost further mounts, and the paces show how many
