@@ -16,6 +16,7 @@ A forecast is a few array operations over 64 rivals at most, so it needs no thre
 ## Results
 
 `bench/forecast.py --sites 5200 5229`, with the old scheduler. The constants were chosen on sites 100 to 115 and on eight named workloads of 20,000 files. A first run showed gross errors on 5202 and 5203, which then joined those.
+A higher priority counted 4 times in that run. It now counts 16 times, which moved the tuning sites' figures by up to three points.
 
 | Random sites | over a day: replay | now | shorter: replay | now |
 | --- | --- | --- | --- | --- |
@@ -48,7 +49,7 @@ Inputs were recorded once at each look, and each variant was judged on that reco
 ## What failed
 
 - **Correcting every forecast by the pace.** After a rival ends, the pace is that of a starved campaign. `align` of `overlap` was forecast ten times too late.
-- **Sixteen times the share for each step of priority,** as the new scheduler's rules say. Both schedulers serve requests beside a production of any priority.
+- **Sixteen times the share for each step of priority,** compounded, as the new scheduler's rules say. Both schedulers serve requests beside a production of any priority.
 - **The square of the ratio of lengths for all campaigns.** It suits requests, but put Helix's `skim` at a quarter of its time.
 
 ## Mistakes
@@ -60,4 +61,5 @@ Inputs were recorded once at each look, and each variant was judged on that reco
 
 Campaigns of some hours end a third later than forecast at the median. Stragglers and failures among their last tasks cause that, and the model has no term for either.
 A production that shares an older one's files may ride along and end with it, or may get an even share. Only the scheduler's rules tell which, and its paces tell only after it has begun.
+Under the new scheduler, the smaller of two campaigns on a full pool is forecast up to a fifth too late. That test is expected to fail.
 A request whose file lies far along a mounted cartridge can wait six times as long as forecast under the old scheduler. That test is expected to fail.
