@@ -249,3 +249,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [one-scheduler-port](one-scheduler-port.md) | One scheduler in the product |
 | [site-buffer](site-buffer.md) | The site's own disk as the buffer |
 | [steering-against-the-recall-tests](steering-against-the-recall-tests.md) | What the tests of recall, plans and the buffer found in the steering |
+| [blocks](blocks.md) | Whoever blocks a campaign says so |
