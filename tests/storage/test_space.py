@@ -15,7 +15,7 @@ import pytest
 
 from carousel import files
 from carousel.core.catalog import records as r
-from carousel.core.views import why
+from carousel.core.outputs.room import ways_to_tidy
 from carousel.errors import NoRoom, TooLarge, Unavailable
 from carousel.net import epoch
 from carousel.protocol import storage as m
@@ -256,7 +256,7 @@ async def test_outputs_that_a_restore_has_forgotten_go_only_when_the_operator_sa
     await cluster.start()
     await cluster.run_task(3)
     await cluster.settled()
-    advice = why._outputs_full(cluster.context, "").commands
+    advice = ways_to_tidy(cluster.context)
     assert [each for each in advice if "tidy" in each] == [
         "carousel node tidy s1",
         "carousel node tidy s2",
