@@ -63,7 +63,7 @@ The rest of the gap was not profiled. It includes the first fetch, the first tas
 `in_place` became dearer for short tasks. With 1,412 tasks of 0.4 MB, the worker took 27.1, 25.8 and 24.8 CPU-seconds, against 25.2, 25.3 and 24.3 with symbolic links.
 The job took 12.9, 8.9 and 6.4 s, against 7.3, 7.3 and 6.2. An unmount waits for a grace period of the kernel, which is the likely cause on a busy machine. It was not measured on a quiet one.
 
-A step's `shared` files come as outputs, which the worker does not cache. They are still fetched for each task.
+A step's `shared` files are cached like any others.
 
 ## What a model tester found
 
@@ -83,7 +83,7 @@ It ran 16 small commands on a shared input of 1.5 to 2.1 MB, with 24 tasks each,
 | **Mount only with `in_place`** | Chosen. That key already declares that the command only reads. The default is right for every command, and is no break |
 | Pass each private copy on to the next task, if its time of last write and its sum are unchanged | Not built. It needs no mount and no declaration. Summing 100 MB took 13 CPU-ms, against 72 for the copy with its sum. It is the next thing to try for the default |
 
-**The default has lost the gain.** A worker that saw no buffer ran 200 tasks with three calibrations of 100 MB, on 4 slots, under a load of about 65:
+**The default lost the gain,** until [private copies were passed on](shared-inputs.md). A worker that saw no buffer ran 200 tasks with three calibrations of 100 MB, on 4 slots, under a load of about 65:
 
 | | seconds | the worker's CPU-seconds |
 | --- | --- | --- |

@@ -37,6 +37,25 @@ An attempt takes its copies when it gets its slot, and not when it begins to fet
 
 Rot that leaves no event is found within 30 s, and not at the next task's start. A task of 30 s had the same exposure before.
 
+## What it gains: from 4.7 times to 1.4, and the target of 1.15 is missed
+
+`bench/uneven.py --calibrations 3`, against the same job with none, on a quiet 32-core EPYC VM with tmpfs. Each pair ran once, in turn. The 4.7 is from an earlier run on a loaded machine, and was not repeated.
+
+| job | copies made at once | seconds, without → with | CPU-s a GB |
+| --- | --- | --- | --- |
+| 32 GB in files of 200 MB, 32 slots | all | 7.9 → 10.9 (1.38) | 6.6 → 7.1 |
+| 8 GB in files of 8 MB, 12 slots | all | 4.6 → 6.8 (1.49) | 12.2 → 13.7 |
+| 12 GB in files of 10 MB, 12 slots | 2 of each file | 7.8 → 11.0 (1.41) | 14.2 → 14.0 |
+| the same, with the steering | 2 of each file | 6.0 → 11.1 (1.84) | 11.0 → 12.3 |
+
+**The CPU is within 1.13 times. The lost time is all at the worker's start:** 2 to 4 s, in which it fetches the calibrations and makes its 40 to 50 copies. After that the job runs at its usual rate.
+So the ratio should fall with the job's length, but no longer job was timed.
+
+A copy takes 0.07 s alone, and 0.3 to 1.2 s inside a busy worker. Python's lock and the calls for large pages are the suspects.
+The limit of two copies at once lets the first task start sooner, and spares a disk. It did not shorten the job.
+A plain `sendfile` with a sum in pieces of 4 MB took 0.26 s against 0.39, in one run each under a load of 36 to 87, which decides nothing.
+The next things to try are to make the copies in the shepherds, and a reflink where the scratch has them.
+
 ## Mirrors
 
 ### The problem
@@ -72,4 +91,4 @@ Both sides send their whole list of mirrors, so no lost or late message needs a 
 ### Limits
 
 A scheduler that books every byte leaves mirrors no room. `Room.mirror_bytes` tells it how much to leave free for them.
-The simulator's nodes hold no mirrors, so the seeded trials do not exercise them.
+Their gain has not been measured on separate machines. The simulator's nodes hold no mirrors, so the seeded trials do not exercise them.

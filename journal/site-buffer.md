@@ -41,3 +41,36 @@ The node looks when a task asks for the file. Polling all pins would find an evi
 
 A read-only input [changes the result](bugs/shared-input-writable-once.md) of a command that writes to its input and ignores the error. Where the buffer lies must not change results.
 So the site's disk is read-only for every task, and only a campaign with `in_place` is given paths there.
+
+## Speed: 7 GB/s, and the target of 12 is missed
+
+`bench/uneven.py --median-mb 145 --sigma 0.8 --largest-mb 800 --percent 10 --slots 32 --init=--site-buffer --keys in_place=true`, on a quiet 32-core EPYC VM, with TLS, on tmpfs.
+Each figure is one run of 8 to 22 s, and the rows are from three machines and three commits. With `--pool`, a plain folder holds 80 to 100 GB under hard-linked names.
+
+| source | scheduler | cap | GB/s | CPU-s a GB | busy cores |
+| --- | --- | --- | --- | --- | --- |
+| nodes' own buffers, with no `in_place`, for comparison | old | a quarter | 4.1 | 6.6 | 27 |
+| the simulated library's disk, 41 GB | old | a quarter | 5.2 | 3.1 | 16 |
+| folder, described as drives of 0.29 GB/s | old | a quarter | 5.1 | 3.9 | 20 |
+| the same | old | 300 GB | 5.7, 6.9 | 4.0, 2.7 | 23, 19 |
+| the same | steering | a quarter | 7.2 | 2.1 | 15 |
+| folder, described as drives of 10 GB/s | old | a quarter | 4.7, 7.2 | 3.1, 2.6 | 15, 19 |
+| the same, with 64 slots and 8 nodes | old | a quarter | 7.6 | 2.8 | 21 |
+| the same, with 32 slots | old | 300 GB | 5.8 | 3.2 | 18 |
+| the same | steering | a quarter; 100 GB | 6.9; 7.2 | 2.6 | 18; 19 |
+
+At 2.1 to 2.6 CPU-seconds a GB, 32 cores would allow 12 to 15 GB/s. So the CPU is not the limit. On a loaded machine, 29% of the CPU went to reading files, mostly for their sums, and 19% to SHA-256.
+
+### Why cores are idle: known only in part
+
+In nearly every sample no task is ready, slots are free, and the buffer is under half full. So files are not *staged* fast enough. The workers and the cap are not the limit.
+
+| suspect | finding |
+| --- | --- |
+| The gateway does not poll before a drive could have read the file. A plain folder was described as 24 drives of 0.29 GB/s | True by the code, and `init --archive` now says 10 GB/s. **That alone gave no gain beyond the noise** |
+| The old scheduler keeps an eighth of the free room on order, which is one or two files for each drive | True by the code: 250 mounts for 24 cartridges. **But a cap of 300 GB gave no gain**, nor did the steering |
+| The node's sum holds Python's lock | Unlikely: one process summed 6.5 GB/s in 16 threads. Pieces of 4 MB were no faster |
+| A file's way from order to staged | On a loaded machine: 0.10 s in the gateway, 0.20 s for the sum, 0.005 s for the pin. Only about four files were on that way at a time |
+| The first 3 s of a run reach only 2 GB/s | Not explained. The VM's first touch of its memory is a guess |
+
+The next step is to time those three stages on a quiet machine, and to run once with no sum at the node. Each reader sums the file anyway, so that sum is needed only to tell a bad recall from a later fault.
