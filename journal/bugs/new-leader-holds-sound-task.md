@@ -8,4 +8,4 @@
 So no host is known to work, and the hosts of the inherited failures are not distrusted. Neither condition for an appeal in `Blame._charge` is then met.
 In seed 257 the campaign had many successes on the sound host. The new leader treated it as a campaign with none, in which one slow failure rules out an appeal.
 
-**Tests.** Seeds 257, 317 and 366 in `tests/trials/test_blame.py` are expected to fail.
+**Tests.** Seed 257 in `tests/trials/test_blame.py` is expected to fail. Seeds 317 and 366 showed the bug only with the order of reads of 0.5.0.

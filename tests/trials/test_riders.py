@@ -123,5 +123,6 @@ def test_steps_with_shared_files_end():
 
 def test_riders_run_under_faults():
     """Under one seed in ten has a redo that is turned away while a step waits for it."""
-    trials = (CrowdedRedoTrial(n, libraries=n % 5 == 0, requests=True) for n in (0, 30, 54, 60))
+    seeds = {0: True, 30: True, 54: True, 60: True, 3: False}  # each: whether it has requests
+    trials = (CrowdedRedoTrial(n, libraries=n % 5 == 0, requests=its) for n, its in seeds.items())
     assert sum((trial.run() for trial in trials), Counter())["riders of a redo"]

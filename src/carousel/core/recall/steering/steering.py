@@ -290,7 +290,8 @@ class Steering(Guarded):
 
     def advance(self, *, workers_known: bool) -> None:
         knows_backlogs = workers_known and (self._knows_backlogs or not self._queues.searching)
-        self._is_stirred |= knows_backlogs != self._knows_backlogs
+        if knows_backlogs != self._knows_backlogs:  # the last tick's figures lack them
+            self._is_stirred, self._tick_at = True, -np.inf
         self._knows_backlogs = knows_backlogs
         buffer, visits, books = self._buffer, self._visits, self.books
         books.begin_step()
