@@ -34,7 +34,8 @@ def test_a_request_never_yields_to_itself(monkeypatch):
         record(yielding, queue, **how)
 
     monkeypatch.setattr(Yielding, "_record", noting)
-    Trial(440120, requests=True).run()
+    for seed in 440120, 440141:  # few seeds have a campaign yield
+        Trial(seed, requests=True).run()
     assert others and all(others)
 
 
