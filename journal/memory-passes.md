@@ -4,7 +4,7 @@
 [The earlier account](large-files.md) had blamed the cipher and the passes over memory about equally.
 
 **Method.** The job of `bench/uneven.py --median-mb 145 --sigma 0.8 --percent 10`, with 52 GB and TLS, on fresh 32-core VMs of an AMD EPYC (Zen 3, no AVX-512), in memory. Each change had a switch, and all ran in turn on one set of cartridges and one seed,
-with no check of the outputs. Each figure is one run of 7 to 12 s. Like runs differ by up to 9% as the host's load changes, so **gains under 5% are hints**. [The manual](../docs/performance.md#real-bytes) has checked runs on other seeds.
+with no check of the outputs. Each figure is one run of 7 to 12 s. Like runs differ by up to 9% as the host's load changes, so **gains under 5% are hints**. [Checked runs on other seeds](#against-050) follow.
 
 ## What each change gains
 
@@ -51,7 +51,21 @@ On six cores of a Xeon with AVX-512 the same job cost 3.9 to 4.25, or 3.5 to 3.7
 
 We did not write our own TLS records with our own vector AES-GCM. It would save an estimated 1.1, and so just reach 6 GB/s, at the price of home-made cryptography in the default path. [Encrypted frames](open-data-channel.md#the-surprise-secrecy-is-free) give 7 with a library's cipher.
 
-**With the open channel 8 GB/s is missed by a tenth.** A sixth of the cores are idle over a run of 7 s. More downloads or ranges did not fill them, so we put that down to the run's start and its last large files, but did not measure it apart.
+**With the open channel 8 GB/s is missed,** by a tenth here and by more in the checked runs. A sixth of the cores are idle over a run of 7 s. More downloads or ranges did not fill them, so we put that down to the run's start and its last large files, but did not measure it apart.
+
+## Against 0.5.0
+
+`python bench/realjob.py /dev/shm/job --tls --gb 48 --file-mb 200`, with 0.5.0 and `86c5b3e5` in turns on one 32-core AMD EPYC VM without AVX-512, a fresh seed for each round, and every output checked.
+A run took 7 to 21 s, which includes about 1 s for the start and end of two commands. The host was overloaded during 0.5.0's first run, and less so during its second and the peer's. CPU-seconds a GB are in brackets.
+
+| GB/s | first round | second | third | target |
+| --- | --- | --- | --- | --- |
+| with TLS | **4.51** (5.7) | **4.63** (5.6) | **5.04** (5.3) | 6 |
+| with `--open-data` | **6.12** (3.8) | | **6.78** (3.4) | 8 |
+| 0.5.0 | 2.25 (7.9) | 3.72 (6.7) | 4.19 (6.3) | |
+| nginx with curl | | 1.98 (13.1) | | half of ours |
+
+In the quietest round the gain over 0.5.0 was 1.20 times with TLS, and 1.62 with the open channel. The peer made 2.2 to 2.45 in earlier runs, against which the rate with TLS is 1.8 to 2.3 times.
 
 ## On ext4
 
