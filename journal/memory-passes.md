@@ -72,6 +72,12 @@ In the quietest round the gain over 0.5.0 was 1.20 times with TLS, and 1.62 with
 With the buffer, the outputs and the scratch on one shared virtual disk, six cores made 0.68 to 0.70 GB/s and were 60 to 65% busy, so the disk set the pace. A GB cost 5.3 to 5.6 CPU-seconds there, against 4.25 in memory.
 New and freed pages were 14% of that, and writing 13%. Reusing the nodes' files gave 5.1 in both of two runs. Direct I/O was not tried again: [it halved the rate of intake](large-transfers.md#the-page-cache), and a fresh copy would then be read from the disk.
 
+## Uneven sizes and a lost node
+
+`bench/uneven.py --median-mb 3 --sigma 2.3 --one-largest --workers 2`, on fresh seeds, with files from 10 kB to 600 or 1,200 MB, one run each on six shared cores. Every output was right, and no task failed, in all three:
+TLS in memory with a node killed; the open channel in memory; and the open channel on ext4 with a node killed, where the longest gap in commits was 1.1 s. They say nothing about speed.
+A fourth run, on ext4 with slow drives, also had every output right. Its status ended with no read and no mount counted, so its fault never came. We suspect a failover, but had kept no logs.
+
 ## The other ways in which bytes leave
 
 One run each, with TLS, in memory, on six cores that had other work. A fetch includes the command's start, of about 1 s.
