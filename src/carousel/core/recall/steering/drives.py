@@ -250,9 +250,10 @@ class Drives:
 
     def _note_ready(self, mount: Mount, when: float) -> None:
         mount.ready_at = when
-        self._context.timers.set(when, self._recheck)
+        self._context.timers.set(when, self._recheck, mount)
 
-    def _recheck(self) -> None:
+    def _recheck(self, mount: Mount) -> None:
+        """Each mount has a timer of its own, or the last to be set would replace the others."""
         self._turns.recheck = True
 
     def _come_due(self, mount: Mount) -> None:
