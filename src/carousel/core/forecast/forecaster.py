@@ -209,15 +209,12 @@ class Forecaster:
         return replace(work, tape_s=tape_s, reading_s=reading_s, first_s=first_s)
 
     def _visits_for(self, queue: TaskQueue) -> list[Visit]:
-        """Return the visits that have its files on order. For a long list, that may be any."""
-        visits, by_file, inputs = (
-            self._of.visits,
-            self._of.buffer.by_file,
-            queue.campaign.tasks.inputs,
-        )
-        if len(inputs) > MAX_EXAMINED:
+        """Return the visits that have its files on order. With many tasks left, that may be any."""
+        visits, campaign = self._of.visits, queue.campaign
+        if queue.open_tasks * len(campaign.tasks.inputs) > MAX_EXAMINED * campaign.tasks.count:
             return [visit for visit in visits.open.values() if visit.pending]
-        copies = filter(None, map(by_file.get, inputs.tolist()))
+        inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == TaskState.OPEN))
+        copies = filter(None, map(self._of.buffer.by_file.get, inputs.tolist()))
         return [visits.visit_of[copy] for copy in copies if copy in visits.visit_of]
 
     def _unformed(self, queue: TaskQueue) -> int:
