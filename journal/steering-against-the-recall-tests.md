@@ -24,6 +24,7 @@ So the steering ran on real clusters as it was. Its faults were in small buffers
 | A late pass read 296 files again before its elder had ended | A sweep went back to the cartridge's start for its riders alone | It goes back only for its owner's tasks |
 | A step missed its deadline, and a short campaign on a full pool took 3,771 s for 3,333 allowed | Slots went by priority alone | `slots.py` has the weights of 0.5.0 |
 | A campaign that had stalled read on, and left a healthy one no room for its task | Its debts were dropped only once it had a backlog | They are dropped as it stalls |
+| An urgent campaign's second drive came a mount late | All mounts shared one timer for the moment when they may be cut, and the last replaced the others | Each has its own. Over 13 arrival times, the worst delay fell from 54 s to 41 s |
 | A production's forecast was 80% late | With one input a task it leaves the running campaigns while it waits for tape, and its pace was forgotten | It keeps its pace, and its rank for slots |
 
 The cures were made together, and each is credited with the test that showed its fault. Their effect on the simulated weeks was not measured one by one.
@@ -32,6 +33,8 @@ The cures were made together, and each is credited with the test that showed its
 
 - The mounts that a crowd shares were first taken off each request's own need. Later requests then seemed shorter, and were served first. Only the party's need has the discount.
 - With every task that awaits a verdict counted as backlog, a small buffer stopped reading at seven failures. The breaker never tripped, and an outage used up seven tasks' retries. The first eight do not count.
+- That exemption made such campaigns look idle, so each took a "first task" from the healthy one's reserve, again and again. The test of twelve broken campaigns passed by luck, until a change of timing stopped the healthy one again.
+  A campaign with tasks that await a verdict now has neither that right nor a reserve. The healthy one ends at 1.08 times the drives' time.
 - For the late pass, a rule moved cartridges that the elders had left to the route's end. It changed nothing, since the second reads came from the elder's own sweep. It was dropped.
 
 ## Two libraries
@@ -46,5 +49,5 @@ But two drives could sweep twin cartridges at once, and a request could not pref
 ## What is still weaker than in 0.5.0
 
 - On 60 random sites with tasks of up to a third of the buffer, where all campaigns but one fall sick, the healthy one stayed without room on 2, and on none in 0.5.0.
-  That was before debts were dropped at a stall. A campaign's first task may take the room that is kept for another, and keeps it if the campaign then falls sick.
+  Dropping debts at a stall cures neither. A campaign's first task may take the room that is kept for another, and keeps it if the campaign then falls sick.
 - Requests may leave pins for a chain up to half the cap, or two thirds while a fifth is free. In one scene 0.5.0 serves 16 requests at once. The steering serves 11, and not 16.

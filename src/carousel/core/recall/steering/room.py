@@ -146,7 +146,8 @@ class Room:
 
     def _could_go_on(self, need: Need) -> bool:
         is_barred = need.refusal and need.refusal.cause in (Cause.SHARER, Cause.LIBRARY)
-        return bool(need.stops) and not (need.queue.stalled or is_barred)
+        has_failed = need.queue.parked and not need.queue.at_work
+        return bool(need.stops) and not (need.queue.stalled or is_barred or has_failed)
 
     def kept_from(self, need: Need) -> float:
         kept_bytes = self._reserved_bytes - self._reserves.get(need, 0)
@@ -528,13 +529,14 @@ class Room:
         is_moving = self._working_bytes + self._books.unready_bytes
         if starved and starved[0] is not need and is_moving and not is_head:
             free -= starved[1]
-        if need.has_opened:  # its first task may take what is kept for others
+        holds_room = need.has_opened or need.queue.parked
+        if holds_room:  # its first task may take what is kept for others
             part = 1 if is_head else 1 / 2
             free = min(free, max(self._space_for(need), part * (free - self.kept_from(need))))
         if size_bytes <= max(free, 0) and not self.is_full(need, 1):
             return False
         its_turn = not starved or starved[0] is need
-        is_starved = not (need.has_opened or need.queue.stalled)
+        is_starved = not (holds_room or need.queue.stalled)
         if its_turn and is_starved and free < size_bytes <= self.usable_bytes():
             self._starved = need, size_bytes, self._context.now
         return True
