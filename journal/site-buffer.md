@@ -73,4 +73,4 @@ In nearly every sample no task is ready, slots are free, and the buffer is under
 | A file's way from order to staged | On a loaded machine: 0.10 s in the gateway, 0.20 s for the sum, 0.005 s for the pin. Only about four files were on that way at a time |
 | The first 3 s of a run reach only 2 GB/s | Not explained. The VM's first touch of its memory is a guess |
 
-The next step is to time those three stages on a quiet machine, and to run once with no sum at the node. Each reader sums the file anyway, so that sum is needed only to tell a bad recall from a later fault.
+With no sum at the node, one run under a load of about 80 gave 4.7 GB/s and 1.6 CPU-s a GB, against 2.9 and 3.6 GB/s and 2.1. That is the next thing to try on a quiet machine. Each reader sums the file anyway, so that sum is needed only to tell a bad recall from a later fault.
