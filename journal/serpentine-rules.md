@@ -48,3 +48,51 @@ A request's visit waits an hour whatever the scheduler does, so the median wait 
 
 **Padding failed.** A request's visit can be filled to 500 GB with the start of a production's sweep of the same cartridge, which the site then mounts at once.
 The median wait did not move (84 to 86 minutes on `weather`, 90 to 90 on `biobank`, 83 to 83 on `seismic`), and mounts rose by 2 to 20%. The likely cause is that a request waits for its last cartridge, and productions have use for only some cartridges.
+
+## Mount rules in the product
+
+The first port of the rules closed a short visit as soon as it was ordered. Such a visit never cut a sweep, so it waited for a sweep to end. Nobody could follow it on its cartridge either, so a much-wanted cartridge served one campaign an hour.
+These variants were tried on seed 7, so `trains`, `weather` and `beamlines` below are no fresh test. Each cell has the days, and the p99 wait of all requests in minutes.
+
+| | `weather` | `trains` |
+| --- | --- | --- |
+| a request is queued at once, and cuts a sweep when it is due | 7.71; 1,635 | 5.21; 205 |
+| and a visit that is not yet due counts as holding no drive | 8.97; 2,250 | 5.12; 209 |
+| and two more sweeps stand queued, which was dropped | 8.59; 1,470 | 5.37; 192 |
+| **the second row, and the visit stays open for others to follow** | 5.86; 140 | 4.89; 119 |
+
+The cuts cost mounts, so most weeks end a little later than with the first port, in which requests waited for many hours.
+
+## Results
+
+Seed 7. Each cell has the productions' last end in days; the median and p99 wait of healthy requests in minutes; and the slowest urgent campaign's hours.
+The referee found no violation, except at (a), where 0.5.0 did not let 93 requests in on time. *The steering* is the product's port of the model.
+
+On serpentine tape (`scoreboard.py --with serpentine`), with the steering of commit c18bf0f5:
+
+| | 0.5.0 | the model | the steering |
+| --- | --- | --- | --- |
+| `trains` | 5.53; 24, 49; 17.4 | 4.56; 23, 47; 1.4 | 4.62; 24, 56; 1.5 |
+| `weather` | 5.58; 25, 1,284; 32.0 | 4.95; 25, 45; 2.8 | 5.09; 26, 46; 2.7 |
+| `sky` | 6.25; 26, 59; 23.9 | 4.62; 25, 54; 2.3 | 4.62; 25, 57; 2.4 |
+| `biobank` | 4.63; 28, 57; 6.0 (a) | 4.08; 25, 49; 3.5 | 4.22; 26, 49; 3.9 |
+| `beamlines` | 4.17; 26, 84; 4.1 | 4.57; 25, 68; 3.3 | 4.62; 26, 61; 3.3 |
+| `seismic` | 5.52; 23, 965; 14.4 | 5.03; 22, 38; 2.0 | 5.22; 22, 49; 5.3 |
+| `analysis` | 7.30; 13, 23 | 6.89; 12, 22 | 7.04; 13, 23 |
+| `picks` | 5.67; 10, 36 | 5.43; 10, 36 | 5.48; 11, 36 |
+
+On serpentine tape and under mount rules (`--with serpentine rules`). The first port is c18bf0f5, and the last column 3642b1c9, which also has other changes to the rules for room:
+
+| | 0.5.0 | the model | the first port | the steering |
+| --- | --- | --- | --- | --- |
+| `trains` | 5.34; 104, 252; 21.6 | 5.09; 89, 319; 3.0 | 4.46; 109, 612; 7.3 | 4.82; 84, 137; 2.4 |
+| `weather` | 7.92; 221, 3,731; 120.8 | 5.42; 84, 220; 6.3 | 8.96; 506, 2,044; 100.9 | 5.76; 87, 145; 5.7 |
+| `sky` | 6.68; 101, 321; 38.9 | 5.46; 87, 154; 4.6 | 5.43; 101, 1,457; 2.2 | 5.49; 87, 154; 4.5 |
+| `biobank` | 4.58; 161, 758; 11.7 (a) | 4.58; 100, 431; 11.4 | 4.48; 157, 793; 14.6 | 4.70; 89, 225; 10.6 |
+| `beamlines` | 4.72; 97, 547; 24.3 | not run | 4.82; 94, 563; 22.3 | 5.88; 87, 133; 5.9 |
+| `seismic` | 5.79; 102, 414; 44.6 | 5.43; 82, 154; 4.3 | 5.61; 102, 384; 7.2 | 6.07; 84, 208; 4.1 |
+| `analysis` | 7.05; 173, 679 | 6.96; 72, 89 | 6.62; 136, 591 | not run |
+| `picks` | 5.43; 354, 1,143 | 5.31; 70, 145 | timed out | 5.19; 70, 95 |
+
+A run timed out after 900 s on a crowded machine. The simulated site does not reorder in these runs, since 0.5.0 cannot be told to.
+`deluge`, `flood` and `monday` were run only for 0.5.0 on serpentine tape, where they took 6.75, 6.80 and 4.77 days. `series` timed out there.
