@@ -61,7 +61,7 @@ These variants were tried on seed 7, so `trains`, `weather` and `beamlines` belo
 | and two more sweeps stand queued, which was dropped | 8.59; 1,470 | 5.37; 192 |
 | **the second row, and the visit stays open for others to follow** | 5.86; 140 | 4.89; 119 |
 
-The cuts cost mounts, so most weeks end a little later than with the first port, in which requests waited for many hours.
+The cuts cost mounts, so five weeks end 1 to 22% later than with the first port, in which requests waited for many hours. `beamlines` and `seismic` end later than in 0.5.0 and the model. The cause was not found.
 
 ## Results
 
@@ -89,7 +89,7 @@ On serpentine tape and under mount rules (`--with serpentine rules`). The first 
 | `weather` | 7.92; 221, 3,731; 120.8 | 5.42; 84, 220; 6.3 | 8.96; 506, 2,044; 100.9 | 5.76; 87, 145; 5.7 |
 | `sky` | 6.68; 101, 321; 38.9 | 5.46; 87, 154; 4.6 | 5.43; 101, 1,457; 2.2 | 5.49; 87, 154; 4.5 |
 | `biobank` | 4.58; 161, 758; 11.7 (a) | 4.58; 100, 431; 11.4 | 4.48; 157, 793; 14.6 | 4.70; 89, 225; 10.6 |
-| `beamlines` | 4.72; 97, 547; 24.3 | not run | 4.82; 94, 563; 22.3 | 5.88; 87, 133; 5.9 |
+| `beamlines` | 4.72; 97, 547; 24.3 | 4.99; 84, 124; 6.8 | 4.82; 94, 563; 22.3 | 5.88; 87, 133; 5.9 |
 | `seismic` | 5.79; 102, 414; 44.6 | 5.43; 82, 154; 4.3 | 5.61; 102, 384; 7.2 | 6.07; 84, 208; 4.1 |
 | `analysis` | 7.05; 173, 679 | 6.96; 72, 89 | 6.62; 136, 591 | not run |
 | `picks` | 5.43; 354, 1,143 | 5.31; 70, 145 | timed out | 5.19; 70, 95 |
