@@ -12,7 +12,7 @@ The leader knows nothing of batches, and no stored format changes. Each task is 
 | --- | --- | --- |
 | What is batched? | Whole attempts | Only the transfers, in processes of their own. Each task would still pass the worker's one loop twice |
 | Which attempts? | Those of one campaign and one node, from the front of the queue, as far as the first attempt that may be long | Strictly the next ones. With 3 campaigns and 6 nodes, a request would carry one or two files |
-| How many? | What takes 0.1 s, and at most one slot's share of the waiting attempts | A fixed number. The last attempts of a campaign would queue on a few slots |
+| How many? | What takes 0.1 s, and at most two slots' shares of the waiting attempts | A fixed number. The last attempts of a campaign would queue on a few slots |
 | A task is slow, fails, grows, or lacks its input | One rule: whatever the shepherd says about one attempt ends the batch. The report of the batch goes first, and the attempt goes on as a lone one | A path for each kind of trouble |
 | When does the leader hear that a follower has started? | When the batch ends | When the batch starts. A follower that never ran would count as tried, and slot time would count up to 32 times |
 | The shepherd dies, or the lead is cancelled | The followers go back to the leader, and get new numbers | To queue them again. One may have stored an output, and a second output under its number could differ |

@@ -409,9 +409,11 @@ class Worker:
         self._tasks.add(task)
 
     def recruit(self, lead: Job, choose: Callable[[Job, Iterable[Job], int], list[Job]]) -> None:
-        """A batch takes no more than its slot's share, so that the last attempts spread out."""
+        """A batch takes at most two slots' shares, so that the last attempts spread out. It
+        halves their cost, so they end no later than alone.
+        """
         unstarted = len(self._waiting) + self._followers_ahead
-        for job in choose(lead, self._waiting.values(), unstarted // self.offer.slots):
+        for job in choose(lead, self._waiting.values(), 2 * (unstarted // self.offer.slots)):
             if self._has_scratch_for(job):
                 self._input_bytes += _input_bytes(job)
                 self._leads[number := job.attempt.attempt] = lead
@@ -642,7 +644,8 @@ class Worker:
         if self._link.connected:
             self._events.flush()
             report.draining, report.extra = self.draining, self._storing + self._lately_freed()
-            report.extra += len(self._leads) - self._followers_ahead
+            # Asking for all the followers in hand made an urgent task wait 0.1 s longer.
+            report.extra += (len(self._leads) - self._followers_ahead) // 2
             if report.extra and not self._most_extra:
                 asyncio.get_running_loop().call_later(SURPLUS_S, self._return_surplus)
             self._most_extra = max(self._most_extra, report.extra)
