@@ -644,7 +644,7 @@ class Worker:
         if self._link.connected:
             self._events.flush()
             report.draining, report.extra = self.draining, self._storing + self._lately_freed()
-            # Asking for all the followers in hand made an urgent task wait 0.1 s longer.
+            # Only half of the followers in hand are made up for, so that the queue stays short.
             report.extra += (len(self._leads) - self._followers_ahead) // 2
             if report.extra and not self._most_extra:
                 asyncio.get_running_loop().call_later(SURPLUS_S, self._return_surplus)
