@@ -58,6 +58,15 @@ Two seeds on which a new leader used to read on for a stopped campaign now pass 
 - **A table would make the code small.** The review expected 2,800 lines to become 1,600. The views, the account, the survey and the client's wait went from 4,280 lines to 4,877, or 4,453 without the old scheduler's adapter.
   Passing figures to a table is as long as formatting them in place, and the hold is 150 new lines. The length lies in the 110 answers, nearly all of which a test or the manual asks for.
 
+## The time of `status` in a crowd
+
+The target of 0.5 s is not shown to be met. `bench/bigopen.py --parts crowd` ran once, with 5 million files, 10,000 campaigns and the old scheduler, on a machine with twice as much load as cores.
+The median and the slowest of 100 answers took 0.09 and 0.22 s while the campaigns waited for tape, 0.42 and 1.9 s while their files were staged, and 0.16 and 1.4 s afterwards.
+
+A profile of the staging shows that an answer takes about 50 ms to work out. The rest is waiting: an answer needs an append that began after it, and that takes many turns of a busy loop.
+The scheduler's steps had 43% of the loop's samples, and the survey of the crowd 18%. Three passes over all campaigns stood out: the wanted slots, the choice of charted campaigns, and the forecast's rivals.
+The first is now done in parts, and the others less often. Their gain was not measured.
+
 ## What is left
 
 - `wait` goes on, with an alarm, while a sharer has no worker, or while campaigns with no worker keep more room than the held tasks do. Workers may come unasked.
