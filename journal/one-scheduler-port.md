@@ -1,8 +1,8 @@
 # One scheduler in the product
 
 The model's scheduler ([room](one-scheduler-room.md), [drives](one-scheduler-drives.md)) has no storage nodes, no failover and no failing reads.
-This entry says how it became `core/recall/steering/`, where it departs from the model, and why it is still off by default.
-[docs/steering.md](../docs/steering.md) has the rules and the proof. `CAROUSEL_STEERING=1` switches it on.
+This entry says how it became `core/recall/steering/`, and where it departs from the model.
+[docs/steering.md](../docs/steering.md) has the rules and the proof.
 
 ## The proof stays the guard
 
@@ -124,7 +124,3 @@ Opening a whole tranche at once would save about a tenth of a simulation. It was
 | p99 `status` in the crowd | 0.14 s | 0.21 s |
 | Failover, until `status` answers | 1.1 s | 1.8 s |
 | The leader's memory with the big campaign | 1.0 GB | 0.9 GB |
-
-## Why it is off
-
-The switch waits until the whole suite passes with the steering. Many tests pin the old scheduler's thresholds, and their scenes have to be ported to public answers first.

@@ -41,7 +41,7 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
 
 
 def pytest_runtest_setup(item: pytest.Item) -> None:
-    if item.get_closest_marker("old_scheduler") and os.environ.get("CAROUSEL_STEERING") == "1":
+    if item.get_closest_marker("old_scheduler") and os.environ.get("CAROUSEL_STEERING") != "0":
         pytest.skip("the scene needs the old recall rules")
 
 

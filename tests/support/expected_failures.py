@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-STEERING = os.environ.get("CAROUSEL_STEERING") == "1"
+STEERING = os.environ.get("CAROUSEL_STEERING") != "0"
 CURED = pytest.mark.xfail(
     not STEERING, strict=True, raises=AssertionError, reason="a known issue of the old scheduler"
 )

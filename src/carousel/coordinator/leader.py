@@ -76,7 +76,7 @@ class Leader:
             pools=tuple(cluster.pools),
             tape_services=cluster.services,
             earlier_workers=earlier_workers,
-            steering=os.environ.get("CAROUSEL_STEERING") == "1",
+            steering=os.environ.get("CAROUSEL_STEERING") != "0",
             storage_nodes={node.name: node.buffer_bytes for node in cluster.storage},
             durations=Durations(timers.worker_grace_s, timers.storage_grace_s).sped_up(
                 timers.speedup

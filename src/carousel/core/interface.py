@@ -32,9 +32,9 @@ class Settings:
     seed: int = 0
     # The library of each tape service. The first of a library's is on duty to begin with.
     tape_services: Mapping[str, str] = field(default_factory=lambda: {TAPE: MAIN})
-    # One scheduler for productions and requests, in place of the sweep and its errands. It is off
-    # until it passes every test: see journal/one-scheduler-port.md. CAROUSEL_STEERING=1 sets it.
-    steering: bool = False
+    # One scheduler for productions and requests. CAROUSEL_STEERING=0 brings back the sweep and its
+    # errands, to compare the two: see journal/one-scheduler-port.md.
+    steering: bool = True
     earlier_workers: int = 0  # that the last leader had just before it ended, if that is known
 
 

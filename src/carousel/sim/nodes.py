@@ -72,7 +72,7 @@ class Nodes:
             tuple(pool.name for pool in self.scenario.pools),
             {name: node.most_bytes for name, node in self.storage.items()},
             seed=seed,
-            steering=os.environ.get("CAROUSEL_STEERING") == "1",
+            steering=os.environ.get("CAROUSEL_STEERING") != "0",
             tape_services={tape.name: tape.library for tape in self.tapes},
         )
 

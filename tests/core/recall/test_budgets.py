@@ -12,7 +12,6 @@ from tests.support.expected_failures import STEERING
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, inventory, tidy
 
 FILES = 40  # of each campaign
-OLD = pytest.mark.old_scheduler
 
 
 def make_sick(site, draw, number):
@@ -73,9 +72,7 @@ def test_a_campaign_over_its_window_whose_debt_the_guard_refuses_is_rescued():
     site.until(lambda: not site.catalog.campaign(healthy).unfinished, within_s=8_000)
 
 
-@pytest.mark.parametrize(
-    "seed", [6, 29, 45, 105, *(pytest.param(n, marks=OLD) for n in (151, 228))]
-)
+@pytest.mark.parametrize("seed", [6, 29, 45, 105, 151, 228])
 def test_a_healthy_campaign_finishes_though_sick_ones_hold_half_the_buffer(seed):
     site, healthy, _ = sick_site(Random(seed))
     site.until(lambda: not site.catalog.campaign(healthy).unfinished, within_s=8_000)

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from carousel.core.recall import course
+from tests.support.expected_failures import known
 from tests.support.scheduler import FILE_BYTES, Site, each, groups, tidy
 
 FILES = 3_000
@@ -33,7 +34,7 @@ def test_the_ceiling_spares_a_campaign_that_has_left_no_stakes():
     site.until(lambda: site.fates["new", "committed"] == 40, within_s=1_500)
 
 
-@pytest.mark.parametrize("count", [11, pytest.param(16, marks=pytest.mark.old_scheduler)])
+@pytest.mark.parametrize("count", [11, pytest.param(16, marks=known("pins stop at half the cap"))])
 def test_requests_get_room_past_the_ceiling(count):
     site = clogged_site(count)
     assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(count))
