@@ -14,8 +14,8 @@ import numpy as np
 
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.plan.demand import Demand, Want
-from carousel.core.plan.planner import make_plan
-from carousel.core.plan.progress import Progress
+from carousel.core.plan.proof import prove
+from carousel.core.recall.steering.line import draw
 from carousel.core.scheduler import Scheduler
 from carousel.core.tasks import readers
 from carousel.inputs import inventory
@@ -58,7 +58,7 @@ def plan(site: scenario.Scenario) -> None:
     demand = Demand(wants, files.size, *places, shares, site.library.drives)
     jobs = {
         "index": lambda: [readers.index(*its) for its in batches.items()],
-        "plan": lambda: Progress(make_plan(demand)),
+        "plan": lambda: draw(prove(demand)),
     }
     for name, job in jobs.items():
         tracemalloc.start()

@@ -13,7 +13,7 @@ Open tasks would then have to be closed again, and the proof says nothing about 
 The guard of 0.5.0 ([gridlock.md](gridlock.md)) has an invariant about the disk alone, which no loss can break. So the steering asks the guard for each linked file.
 Open tasks, debts and pins are hints in the leader's memory, and a new leader counts them again from the buffer. This has three gains:
 
-- There is no new record. A buffer of 0.5.0 goes on as it is, and `tests/trials/test_steering.py` lets the two schedulers take turns under faults.
+- There is no new record. A buffer of 0.5.0 goes on as it is, and the two schedulers took turns under faults in about 40 trials before the old one was deleted.
 - Node shares, old disks and splits of the cap keep their tried code.
 - When nothing moves, all hints can be dropped, and the guard's first task is opened.
 

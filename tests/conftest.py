@@ -40,11 +40,6 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
         items[start:start] = trials[taker::takers]
 
 
-def pytest_runtest_setup(item: pytest.Item) -> None:
-    if item.get_closest_marker("old_scheduler") and os.environ.get("CAROUSEL_STEERING") != "0":
-        pytest.skip("the scene needs the old recall rules")
-
-
 @pytest.fixture(autouse=True)
 def no_hidden_failure(request, caplog) -> Iterator[None]:
     """A leader outlives a bug in its side work, which must still fail the test that met it."""

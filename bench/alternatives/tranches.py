@@ -1,6 +1,6 @@
 """Other sizes and orders of tranches, in virtual time. See journal/unknown-positions.md.
 
-python -m bench.alternatives.tranches SCENARIO --tb 3 --by names --shuffled
+python -m bench.alternatives.tranches SCENARIO --tb 3 --by names
 
 The scheduler and the drives are the real ones. The gateway is a model, which needs no polls.
 """
@@ -15,7 +15,6 @@ import polars as pl
 from msgspec.structs import replace
 
 from carousel.core.catalog.bulk import FileBatch
-from carousel.core.plan import layout, planner
 from carousel.core.scheduler import Scheduler
 from carousel.inputs import comparison, inventory, unplaced
 from carousel.protocol.tape import MAIN, ReadFailure, Recall, TakeBack, TapeReport
@@ -115,7 +114,6 @@ def main() -> None:
     parser.add_argument("--by", choices=["known", "times", "names"], default="times")
     parser.add_argument("--tb", type=float, default=10, help="in a tranche")
     parser.add_argument("--share", type=float, default=TRANCHE_FRACTION, help="of staged_bytes")
-    parser.add_argument("--shuffled", action="store_true", help="swept as cartridges are")
     parser.add_argument("--seated-only", action="store_true", help="no more windows than drives")
     Gateway.args = args = parser.parse_args()
     site, eos = scenario.load(args.scenario), DIALECTS["eos"]
@@ -129,8 +127,6 @@ def main() -> None:
         add = world.Engine.add_files
         mock.patch.object(world.Engine, "add_files", lambda it, *_: add(it, 0, 0, told)).start()
         mock.patch.object(nodes, "TapeService", Gateway).start()
-    if args.shuffled:
-        mock.patch.object(planner, "spread", lambda count, _: layout.spread(count)).start()
     run = world.simulate(dataclasses.replace(site, library=machine), Scheduler).summary
     each = run.totals.read_bytes / run.totals.mounts / 1e9
     print(f"{run.outcome} after {run.end_s / 86_400:.2f} days, with {each:.0f} GB a mount")

@@ -107,7 +107,7 @@ async def test_a_new_leader_searches_only_the_files_that_the_last_did_not(tmp_pa
 async def test_a_request_is_planned_from_its_own_files(tmp_path, monkeypatch):
     async with small(tmp_path) as (_, client):
         await client.add_inventory(listing(tmp_path, 0, 3))
-        monkeypatch.setattr(proposal, "make_plan", pytest.fail)
+        monkeypatch.setattr(proposal, "prove", pytest.fail)
         answer = await client.plan(*by_pattern("new", "/raw/[0-2]"), Forecast, False)
         assert (answer.tasks, answer.files, answer.least_buffer_bytes) == (3, 3, 10**9)
         assert answer.shared_bytes == answer.input_bytes == 3 * 10**9  # `reco` has yet to read them

@@ -56,17 +56,14 @@ def test_plan_and_the_simulator_agree_that_sparse_reads_of_serpentine_tape_are_s
     assert "multiple of 4" in shell(*plan, "--serpentine", 7, "6TB", status=2)
 
 
-@pytest.mark.parametrize("steering", ["0", "1"])
-def test_a_site_that_reorders_gets_whole_visits(tmp_path, monkeypatch, steering):
-    monkeypatch.setenv("CAROUSEL_STEERING", steering)
+def test_a_site_that_reorders_gets_whole_visits(tmp_path):
     folder = workload(tmp_path, "sparse", cap_tb=400, files=26_000, cartridges=12)
     keys = {"drives": 2, "wraps": 112, "cartridge_bytes": 6_700 * 10**9}
     ours, its = (simulated(folder, **keys, reorders=it).drive_time for it in (False, True))
     assert its.locating_s < 1.02 * ours.locating_s
 
 
-def test_a_sparse_sweep_of_tasks_with_two_inputs_is_reordered_too(tmp_path, monkeypatch):
-    monkeypatch.setenv("CAROUSEL_STEERING", "1")
+def test_a_sparse_sweep_of_tasks_with_two_inputs_is_reordered_too(tmp_path):
     folder = workload(tmp_path, "sparse", cap_tb=400, files=8_800, cartridges=4)
     files = pl.read_parquet(folder / "inventory.parquet")
     picked = files.filter(np.random.default_rng(1).random(len(files)) < 0.1)
@@ -80,10 +77,7 @@ def test_a_sparse_sweep_of_tasks_with_two_inputs_is_reordered_too(tmp_path, monk
     assert simulated_s(folder, drives=1, **keys) < 0.7 * by_position_s
 
 
-def test_under_a_mount_rule_a_request_gets_a_drive_as_soon_as_it_is_old_enough(
-    tmp_path, monkeypatch
-):
-    monkeypatch.setenv("CAROUSEL_STEERING", "1")
+def test_under_a_mount_rule_a_request_gets_a_drive_as_soon_as_it_is_old_enough(tmp_path):
     folder = workload(tmp_path, "helix", cap_tb=40, files=3_000, cartridges=12)
     files = pl.read_parquet(folder / "inventory.parquet").unique("cartridge", keep="last")
     tasks = files.sort("cartridge").select(task="cartridge", file="file", seconds=60.0)

@@ -1,13 +1,6 @@
 """The mark of a known issue, and the check that its scene was set up."""
 
-import os
-
 import pytest
-
-STEERING = os.environ.get("CAROUSEL_STEERING") != "0"
-CURED = pytest.mark.xfail(
-    not STEERING, strict=True, raises=AssertionError, reason="a known issue of the old scheduler"
-)
 
 
 def known(reason: str):

@@ -17,6 +17,5 @@ def with_the_choice(seed):
     return trial
 
 
-def test_evictions_break_no_promise_under_faults(monkeypatch):
-    monkeypatch.setenv("CAROUSEL_STEERING", "1")
+def test_evictions_break_no_promise_under_faults():
     assert sum((with_the_choice(seed).run() for seed in range(8)), Counter())["evictions"]

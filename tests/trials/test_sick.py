@@ -5,7 +5,6 @@ from collections import Counter
 import pytest
 
 from carousel.client.waiting import behind_held
-from tests.support.expected_failures import CURED
 from tests.trials.sick import SickSite
 
 
@@ -40,7 +39,6 @@ def test_no_work_waits_for_a_failover_because_the_buffer_was_once_full():
     assert SickSite(2220).run()["failovers at rest"]
 
 
-@CURED
 @pytest.mark.parametrize("seed", [3333, 3540])
 def test_a_new_leader_reads_no_further_file_of_half_read_tasks_that_cannot_go_on(seed):
     SickSite(seed).run()

@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import os
 import time
 from collections import defaultdict, deque
 from collections.abc import Callable
@@ -76,7 +75,6 @@ class Leader:
             pools=tuple(cluster.pools),
             tape_services=cluster.services,
             earlier_workers=earlier_workers,
-            steering=os.environ.get("CAROUSEL_STEERING") != "0",
             storage_nodes={node.name: node.buffer_bytes for node in cluster.storage},
             durations=Durations(timers.worker_grace_s, timers.storage_grace_s).sped_up(
                 timers.speedup

@@ -32,9 +32,6 @@ class Settings:
     seed: int = 0
     # The library of each tape service. The first of a library's is on duty to begin with.
     tape_services: Mapping[str, str] = field(default_factory=lambda: {TAPE: MAIN})
-    # One scheduler for productions and requests. CAROUSEL_STEERING=0 brings back the sweep and its
-    # errands, to compare the two: see journal/one-scheduler-port.md.
-    steering: bool = True
     earlier_workers: int = 0  # that the last leader had just before it ended, if that is known
 
 

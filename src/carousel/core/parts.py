@@ -4,17 +4,11 @@ from functools import partial
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.moves import Mover
-from carousel.core.campaigns.holdups import Holdups, SteeringHoldups
+from carousel.core.campaigns.holdups import SteeringHoldups
 from carousel.core.campaigns.preemption import Preemption
-from carousel.core.campaigns.sweep_holdups import SweepHoldups
 from carousel.core.campaigns.yielding import Yielding
 from carousel.core.context import Context
 from carousel.core.outputs.group_room import GroupRoom
-from carousel.core.recall.admission import Admission
-from carousel.core.recall.booking_entrance import BookingEntrance
-from carousel.core.recall.entrance import Entrance
-from carousel.core.recall.errands import Errands
-from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.libraries import Libraries
 from carousel.core.recall.media import Media
 from carousel.core.recall.outages import Outages
@@ -39,21 +33,20 @@ class Parts:
         self.media = media = Media(context, queues, self.libraries)
         self.visits: Visits = Visits(context, buffer, media)
         visits, self.outages = self.visits, Outages(context, self.visits, media)
-        self.admission = admission = Admission(context, buffer, queues, visits, media)
-        self.errands = Errands(context, (buffer, queues, visits, admission))
         self.blame = Blame(context, queues, self.mover)
         self.workforce = self.blame.workforce
         self.group_room = GroupRoom(context, lambda step: self.production.readers[step.id].starved)
         self.dispatcher = Dispatcher(
             context, buffer, queues, self.workforce, self.group_room.room_to_start
         )
-        # The two schedulers' parts. With `steering`, the two above stay empty.
-        self.steering: Steering | None = None
-        self.replanner: Replanner[BookingEntrance] | Replanner[PromisingEntrance]
-        self.holdups: Holdups
-        self.guarded = self._steer(context) if context.settings.steering else self._sweep(context)
-        self.entrance: Entrance = self.replanner.entrance
-        parts, holdups = (buffer, queues, visits, self.guarded), self.holdups
+        self.steering = steering = Steering(context, buffer, queues, visits, media)
+        entrance = partial(PromisingEntrance, context, (buffer, queues, steering))
+        self.replanner = Replanner(context, (buffer, queues, visits, media, steering), entrance)
+        self.entrance = self.replanner.entrance
+        self.holdups = holdups = SteeringHoldups(
+            context.catalog, (queues, steering, self.replanner), self.workforce, self.dispatcher
+        )
+        parts = buffer, queues, visits, steering
         self.preemption = Preemption(context, parts, self.entrance, holdups)
         self.yielding = Yielding(context, parts, holdups, self.preemption)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)
@@ -65,32 +58,13 @@ class Parts:
             c.active and c.unfinished for c in context.catalog.unfinished.values()
         )
 
-    def _sweep(self, context: Context) -> Guarded:
-        buffer, queues, admission = self.buffer, self.queues, self.admission
-        entrance = partial(BookingEntrance, context, (buffer, queues, admission))
-        parts = buffer, queues, self.visits, self.media, admission
-        self.replanner = replanner = Replanner(context, parts, entrance)
-        recall = buffer, queues, admission, replanner, self.errands
-        self.holdups = SweepHoldups(context.catalog, recall, self.workforce, self.dispatcher)
-        return admission
-
-    def _steer(self, context: Context) -> Guarded:
-        buffer, queues = self.buffer, self.queues
-        self.steering = steering = Steering(context, buffer, queues, self.visits, self.media)
-        entrance = partial(PromisingEntrance, context, (buffer, queues, steering))
-        parts = buffer, queues, self.visits, self.media, steering
-        self.replanner = replanner = Replanner(context, parts, entrance)
-        recall = queues, steering, replanner
-        self.holdups = SteeringHoldups(context.catalog, recall, self.workforce, self.dispatcher)
-        return steering
-
     @property
     def timing(self) -> tape.Timing | None:
         return self.visits.timing
 
     @property
     def drives(self) -> int:
-        return self.guarded.drives
+        return self.steering.drives
 
     @property
     def slots(self) -> dict[str, int]:

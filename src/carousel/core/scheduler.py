@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterable
 from contextlib import AbstractContextManager
-from typing import Any, cast
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -11,7 +11,6 @@ from numpy.typing import NDArray
 from carousel.core.blocks.attempts import gets_more_files
 from carousel.core.blocks.holds import Holds
 from carousel.core.blocks.look import Observed
-from carousel.core.blocks.sweep_report import SweepReport
 from carousel.core.buffer.store import Copy, Store
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
@@ -22,10 +21,6 @@ from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, EXPIRED, UP, Kind, Presence, State
 from carousel.core.peers.shares import MOVED_BY
-from carousel.core.recall.booking_entrance import BookingEntrance
-from carousel.core.recall.orders import Lack
-from carousel.core.recall.replanning import Replanner
-from carousel.core.recall.steering.entrance import PromisingEntrance
 from carousel.core.recall.steering.report import SteeringReport
 from carousel.core.tasks import silence, stranded
 from carousel.core.tasks.attempts import TaskQueue
@@ -53,13 +48,9 @@ class Scheduler(Observed):
         super().__init__(context)
         self._context = context
         self.figures = Figures(context, self)
-        if self.steering:
-            replanner = cast(Replanner[PromisingEntrance], self.replanner)
-            parts, idle_bytes = (self.buffer, self.queues, self.media), self.holdups.idle_bytes
-            self.blame.watch_reads(self.steering.gets_no_reads)
-            self.recall = SteeringReport(context, parts, self.steering, replanner, idle_bytes)
-        else:
-            self.recall = SweepReport(context, self, self.figures.stalls)
+        parts, idle_bytes = (self.buffer, self.queues, self.media), self.holdups.idle_bytes
+        self.blame.watch_reads(self.steering.gets_no_reads)
+        self.recall = SteeringReport(context, parts, self.steering, self.replanner, idle_bytes)
         self.holds = Holds(context, self)
         self._usual_failures = UsualFailures(
             context,
@@ -119,13 +110,12 @@ class Scheduler(Observed):
     def applied(self, record: r.Record, unclaimed: Unclaimed) -> None:
         if isinstance(unclaimed, np.ndarray):
             self.buffer.release_all(staged := self.staged(unclaimed))
-            self.guarded.released_all(staged)
+            self.steering.released_all(staged)
         elif unclaimed:
             self.buffer.release(list(unclaimed))
-            self.guarded.released(unclaimed)
+            self.steering.released(unclaimed)
         if isinstance(record, r.Committed):
-            if self.steering:
-                self.steering.committed(record.results)
+            self.steering.committed(record.results)
             if self.workforce.committed(record.results):
                 self.replanner.tasks_withdrawn()
             for campaign in {result.campaign for result in record.results}:
@@ -158,11 +148,11 @@ class Scheduler(Observed):
         if context.now >= self._round_at:
             self._round()
         self.mover.mirroring.advance()
-        # Before admission, whose budgets count what is still waiting.
+        # Before the steering, whose limits count what is still waiting.
         self.dispatcher.advance(self.group_room.left_bytes())
         self.giving_way.advance()  # after dispatch, so that only what is left over counts
         if not self.buffer.taking_in:
-            self.mover.advance()  # before admission, which would take the room
+            self.mover.advance()  # before the steering, which would take the room
         self.production.review_parents()
         self._recall()
         self.visits.send_take_backs()
@@ -263,7 +253,7 @@ class Scheduler(Observed):
     def _follow_the_nodes(self) -> None:
         shares = self.buffer.shares
         if self.buffer.measure():
-            self.guarded.reconsider()
+            self.steering.reconsider()
             self._review_stranded()
             if self.buffer.shares != shares:
                 for store in self.buffer.stores:
@@ -288,64 +278,37 @@ class Scheduler(Observed):
         self.production.advance(workers_known=not self.awaits_workers)
         if self.workforce.changed:
             self.workforce.count_slots()
-            if self.steering:
-                self.steering.reconsider()
-            else:
-                self.admission.requests.review_workers()
+            self.steering.reconsider()
             self.entrance.review_lines()
             self._preemption_due = True
 
     def _recall(self) -> None:
-        admission, lack = self.guarded, self.guarded.lack
+        steering, lack = self.steering, self.steering.lack
         if self.outages.advance():
             self.media.reroute_all()
             self.entrance.reach_again()
-            admission.reconsider()
+            steering.reconsider()
         self.entrance.advance()
         if not self.buffer.taking_in:  # between the step's last new claim and its first read
             self.media.advance(self.buffer.by_file)
         self._order_reads()
-        is_barred = admission.lack is Lack.FILES and self.admission.budgets.held_up
-        if is_barred and self.admission.outlook.cramp and admission.quiet:
-            self.admission.outlook.forget_cramp()
         self._preemption_due |= self.replanner.found_blockers() or self.yielding.is_due
-        if (self._preemption_due or admission.lack is not lack) and not self.awaits_workers:
+        if (self._preemption_due or steering.lack is not lack) and not self.awaits_workers:
             self._preemption_due = False
-            self.yielding.review()  # after admission, which finds who keeps the drives idle
+            self.yielding.review()  # after the steering, which finds who keeps the drives idle
             self.preemption.review()
             self.holds.review()
-        if isinstance(entrance := self.entrance, PromisingEntrance):
-            entrance.seat_the_stuck()
-        elif isinstance(entrance, BookingEntrance) and (
-            self.errands.are_stuck() or entrance.is_stuck()
-        ):
-            served = {errand.line.lane[:2] for errand in self.errands.by_visit.values()}
-            entrance.seat_the_stuck(self.errands.stuck(), served)
+        self.entrance.seat_the_stuck()
         self.replanner.advance()
         if self.buffer.unwanted:  # a campaign has just stood aside, and its reads are taken back
             self._order_reads()
 
     def _order_reads(self) -> None:
-        if self.steering:
-            self.steering.advance(workers_known=not self.awaits_workers)
-            return
-        self.admission.catch_up()
-        self.errands.go_first()
-        self.admission.advance()
-        self.errands.go_last()
+        self.steering.advance(workers_known=not self.awaits_workers)
 
     def _relist(self, queues: Iterable[TaskQueue]) -> None:
-        if self.steering:
-            for queue in queues:
-                self.steering.roster.changed(queue)
-        else:
-            self.admission.requests.relist(queues)
-
-    def _rank(self) -> None:
-        if self.steering:
-            self.steering.slots.share()
-        else:
-            self.admission.outlook.rank_steps()
+        for queue in queues:
+            self.steering.roster.changed(queue)
 
     def _retire(self, queue: TaskQueue) -> None:
         """Stop looking after a campaign that will never read a file again."""
@@ -353,7 +316,6 @@ class Scheduler(Observed):
         if over and self.queues.retire(queue):
             self.blame.forget(queue, None)
             self.entrance.stopped(queue)
-            self.errands.review()
         elif not queue.open_tasks:  # it may have ended, with abandoned tasks that could be retried
             self.entrance.regroup([queue])
 
@@ -394,10 +356,8 @@ class Scheduler(Observed):
 
     def _tape_hello(self, peer: Peer, hello: tape.TapeHello) -> None:
         self.visits.hello(peer, hello)
-        if self.steering:
-            self.steering.reconsider()
-        progress, drives = self.admission.progress, self.visits.drive_count
-        if self.replanner.busy or (progress and progress.plan.demand.drives != drives):
+        self.steering.reconsider()
+        if self.replanner.busy:
             self.replanner.replan()
 
     def _await_workers(self) -> None:
@@ -411,8 +371,6 @@ class Scheduler(Observed):
     def _decided(self, record: r.Record) -> None:
         self._preemption_due = True
         self.figures.stalls.note(record)
-        if not isinstance(record, r.Declared | r.Settled | r.Signed):
-            self.errands.review()
         first = isinstance(record, r.Declared) and not self.queues.known
         if isinstance(record, MOVED_BY) or first:  # which takes the share of a node that never came
             self.replanner.review_split()
@@ -464,7 +422,7 @@ class Scheduler(Observed):
             case r.DeletesWrittenOff():
                 self.buffer.write_off_deletes(self.buffer.store(record.node))
             case r.Limited() | r.CartridgeHeld() | r.KeptFor():
-                self.guarded.enforce_limits()
+                self.steering.enforce_limits()
                 if isinstance(record, r.CartridgeHeld):
                     self.media.review_holds()
                     self.replanner.replan()
@@ -479,7 +437,7 @@ class Scheduler(Observed):
         self.workforce.recount()
         if queue.campaign.single:  # or it was planned
             self._changed(queue)
-        elif self.steering:
+        else:
             self._relist([queue])
         self.media.check_again()
 
@@ -490,14 +448,12 @@ class Scheduler(Observed):
             self.workforce.recount()
         if queue.campaign.reads_tape:
             self.queues.bring_back(queue)
-            if self.steering:
-                self._relist([queue])
+            self._relist([queue])
             self.entrance.consider(queue)
 
     def _inventory_changed(self) -> None:
         self.media.forget(self._context.catalog.files.replaced[-1].ids)
-        if self.steering:
-            self.steering.rerouted()
+        self.steering.rerouted()
         self._relist(self.queues.requests.values())
         self.replanner.replan()
 
@@ -521,8 +477,8 @@ class Scheduler(Observed):
         if record.phase == Phase.ACTIVE:
             self.queues.start(queue)
             self.queues.scan([queue])
-            if queue.campaign.step if self.steering else queue.id not in self.queues.requests:
-                self._rank()
+            if queue.campaign.step:
+                self.steering.slots.share()
             self._relist([queue])
             queue.probe_at(record.at)
             self.media.check_again()
@@ -572,8 +528,7 @@ class Scheduler(Observed):
                 self.media.forget(queue.campaign.tasks.inputs_of(tasks))
         self.workforce.recount()
         self.queues.reopen(queue, tasks, suspect=record.cause is not r.Cause.PARENT)
-        if self.steering:
-            self.steering.roster.reopened(queue, tasks)
+        self.steering.roster.reopened(queue, tasks)
         self._relist([queue])
         if record.cause is r.Cause.LATER_SWEEP:
             self.preemption.sweep_begun(queue)
@@ -594,7 +549,7 @@ class Scheduler(Observed):
             self.workforce.cancel_waiting(queue)
             self._mended(queue)
         if record.priority is not None:
-            self._rank()
+            self.steering.slots.share()
             self._changed(queue)
 
     def _reconfigured(self, queue: TaskQueue) -> None:
@@ -604,7 +559,7 @@ class Scheduler(Observed):
             self._mended(queue)
         self.queues.upset()
         self.preemption.watch(queue)
-        self.guarded.reconsider()
+        self.steering.reconsider()
 
     def _mended(self, queue: TaskQueue) -> None:
         self.blame.reset(queue)
@@ -679,7 +634,5 @@ class Scheduler(Observed):
             if queue.id not in self.queues.running:
                 self.figures.stalls.pulse(queue)
         self._review_stranded()
-        self.admission.review()
-        self.errands.review()
-        self._rank()
+        self.steering.slots.share()
         self.figures.mark()

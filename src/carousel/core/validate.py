@@ -13,7 +13,6 @@ from carousel.core.engine import Engine
 from carousel.core.outputs.needs import kept
 from carousel.core.outputs.owed import owed, untold
 from carousel.core.peers.presence import SUSPECT
-from carousel.core.plan.progress import OWED, UNREAD, Progress
 from carousel.core.recall.visits import Visits
 from carousel.core.scheduler import Scheduler
 from carousel.core.tasks.attempts import TaskQueue
@@ -33,8 +32,6 @@ def validate(engine: Engine[Scheduler]) -> None:
     _sealed(context.catalog)
     _buffer(context, of.buffer)
     _visits(of.visits)
-    if of.admission.course:
-        _progress(of.admission.course.progress)
     _queues(of.queues)
     _workforce(of.workforce, of.queues)
 
@@ -130,20 +127,6 @@ def _visits(visits: Visits) -> None:
         size_bytes = sum(copy.size for copy in visit.pending.values())
         _same(f"bytes on order in visit {visit.id}", visit.pending_bytes, size_bytes)
     _same("feeding visits that are not open", visits.feeding.keys() - visits.open.keys(), set())
-
-
-def _progress(progress: Progress) -> None:
-    plan, size = progress.plan, np.maximum(progress.plan.demand.size, 1)
-    for state, by_lot, by_kind in (
-        (UNREAD, progress.unread, progress.unread_by_kind),
-        (OWED, progress.owed, progress.owed_by_kind),
-    ):
-        files = np.flatnonzero(progress.state == state)
-        lots = np.bincount(plan.lot[files], size[files], len(by_lot))
-        _same(f"bytes in state {state}, by lot", by_lot.tolist(), lots.tolist())
-        kinds = np.bincount(plan.lot_kind, lots, len(by_kind))
-        _same(f"bytes in state {state}, by kind", by_kind.tolist(), kinds.tolist())
-    _same("owed files", sorted(progress.debts), np.flatnonzero(progress.state == OWED).tolist())
 
 
 def _queues(queues: TaskQueues) -> None:

@@ -1,6 +1,5 @@
 """All the nodes of a simulated site, and what a scenario's events do to them."""
 
-import os
 from collections.abc import Iterator
 
 from carousel.core.catalog.bulk import FileBatch
@@ -72,7 +71,6 @@ class Nodes:
             tuple(pool.name for pool in self.scenario.pools),
             {name: node.most_bytes for name, node in self.storage.items()},
             seed=seed,
-            steering=os.environ.get("CAROUSEL_STEERING") != "0",
             tape_services={tape.name: tape.library for tape in self.tapes},
         )
 

@@ -6,14 +6,11 @@ import pytest
 
 from carousel.core.buffer.store import Copy
 from carousel.core.portions import Portions
-from carousel.core.recall import starter
 from carousel.core.tasks import dispatch
 from carousel.core.tasks.queues import TaskQueues
-from carousel.protocol.commands import Limit
 from carousel.protocol.storage import Delete, StagedPage
 from tests.support.node_faults import bring_back, staged
 from tests.support.scheduler import Site, each, groups, tidy
-from tests.support.tight_sites import roll_back
 
 FILES, PORTIONS = 300, Portions(files=20, deletes=6, ready=8)
 
@@ -159,15 +156,3 @@ def test_ready_tasks_that_have_lost_their_inputs_are_not_all_dropped_in_one_step
     site.nodes.storage["s1"].kill(site.now)
     site.wait(5)
     assert not site.engine.scheduler.queues.all[0].ready_tasks() and taken() <= 12
-
-
-@pytest.mark.old_scheduler
-def test_tasks_that_come_due_together_start_over_several_steps(monkeypatch):
-    monkeypatch.setattr(starter, "MAX_AT_ONCE", 3)
-    site = Site(tidy(FILES), shares=[10 * FILES] * 3, pools={"grid": (1, 1)}, portions=PORTIONS)
-    site.command(Limit(drives=0))
-    site.submit("pairs", groups(range(FILES), 2), seconds=20_000)
-    started = most_in_a_step(site, monkeypatch, starter.Starter, "_start")
-    roll_back(site, range(0, FILES, 2))
-    site.wait(10)
-    assert 0 < started() <= 12 and not site.engine.scheduler.admission.course.starter.due

@@ -118,7 +118,7 @@ def test_a_plan_that_is_overtaken_starts_none_of_the_tasks_that_it_was_to_let_in
     site.command(Limit(lift=True))
     for _ in range(20):
         site.wait(100)
-        for want in site.engine.scheduler.guarded.plan.demand.wants:
+        for want in site.engine.scheduler.steering.plan.demand.wants:
             assert want.tasks.count <= site.catalog.campaigns[want.campaign].tasks.count
     growing.finish()
 

@@ -76,23 +76,6 @@ def test_plan_foresees_an_urgent_request_as_status_then_does():
     assert planned.finish_s == pytest.approx(site.ends["now"] - planned.at, rel=0.15)
 
 
-@known("journal/forecast-from-shares.md")
-@pytest.mark.old_scheduler
-def test_a_request_whose_file_lies_at_the_end_of_a_mounted_cartridge_waits_for_it():
-    site = Site(tidy(2_400, 400), shares=(60, 60, 60), drives=3)
-    site.submit("pass", each(range(2_400)), estimate_s=20)
-    site.wait(300)
-    mounted = {file // 400 for file in site.reads}
-    idle = next(cartridge for cartridge in range(6) if cartridge not in mounted)
-    files = [*range(400 * idle, 400 * idle + 40), 400 * min(mounted) + 300]
-    began_s = site.now
-    site.submit("now", each(files), priority=1, estimate_s=20)
-    site.until(lambda: site.catalog.campaign("now").unfinished < 38)
-    forecast_at = site.status("now").forecast_at
-    site.finish("now")
-    assert forecast_at - began_s == pytest.approx(site.ends["now"] - began_s, rel=0.05)
-
-
 def test_long_tasks_that_fill_the_buffer_end_in_their_range():
     site = Site(tidy(4_000), shares=(40, 40, 40), drives=3, pools={"grid": (20, 10)})
     site.submit("pass", each(range(3_200)), seconds=spread(100, 3_200, 1), estimate_s=100)

@@ -180,7 +180,7 @@ def test_a_buffer_that_drains_for_a_new_plan_does_not_wait_for_an_absent_node():
     mute(site, node)
     scheduler = site.engine.scheduler
     assert scheduler.buffer.deleting
-    scheduler.guarded.frozen = True
+    scheduler.steering.frozen = True
     site.wait(GRACE_S / 2)
     assert site.status("all").committed >= 100 - len(node.staged)
 

@@ -4,8 +4,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import pytest
-
 from carousel.core.scheduler import Scheduler
 from carousel.protocol.commands import HoldCartridge
 from carousel.sim import scenario, world
@@ -149,20 +147,6 @@ def test_a_site_with_two_slots_keeps_them_busy():
     assert site.ends["all"] < 1.02 * 400 * 100 / 2
 
 
-@pytest.mark.old_scheduler
-def test_a_visit_that_outlasts_its_campaign_keeps_its_reads_on_order():
-    site = Site(tidy(600, 600), (300, 300, 300), drives=1)
-    site.offer("short", each(range(20)))
-    site.submit("long", each(range(600)))
-    site.finish("short")
-    site.wait(100)
-    scheduler = site.engine.scheduler
-    (visit,) = scheduler.visits.feeding.values()
-    scheduler.admission.route_of(visit).campaign = site.catalog.campaign("short").id
-    site.wait(2_000)
-    assert len(visit.pending) > 50
-
-
 def test_a_short_campaign_on_a_full_pool_ends_early_and_the_long_one_advances_meanwhile():
     site = Site(tidy(1_200), (60, 60, 60), pools={"grid": (3, 4)})
     site.offer("long", each(range(1_000)), seconds=600)
@@ -179,14 +163,6 @@ def test_a_campaign_keeps_its_rank_for_slots_while_its_rival_only_waits_for_tape
     site.wait(1_000)
     queues = site.engine.scheduler.queues.all
     assert queues[1].rank_weight == 16 * queues[0].rank_weight
-
-
-@pytest.mark.old_scheduler
-def test_a_quick_first_task_does_not_mark_a_campaign_as_slow():
-    site = Site(tidy(600), drives=1)
-    site.submit("all", each(range(600)), seconds=[2] * 3 + [30] * 597)
-    site.wait(3_000)
-    assert not site.engine.scheduler.admission.outlook.slow
 
 
 def test_a_campaign_that_stands_aside_returns_once_the_others_need_no_more_tape():

@@ -10,7 +10,7 @@ from carousel.core.buffer import copy_snapshot
 from carousel.core.plan import guard
 from carousel.core.plan.guard import find_fallback
 from carousel.core.plan.joins import Joins
-from carousel.core.recall.course import Course
+from carousel.core.recall.steering.room import Room
 from carousel.errors import TooLarge
 from carousel.protocol.commands import Limit
 from carousel.protocol.tape import Recall
@@ -63,8 +63,8 @@ def test_a_fallback_outlasts_any_loss_of_copies_and_tasks_and_any_placement():
 
 @pytest.mark.parametrize("seed", range(12))
 def test_a_tight_site_finishes_even_if_the_tasks_start_with_no_room_booked(seed, monkeypatch):
-    for limit in ("room_bytes", "joined_bytes"):
-        monkeypatch.setattr(Course, limit, lambda *_: 2.0**62)
+    monkeypatch.setattr(Room, "_space_for", lambda self, need: self.free_bytes)
+    monkeypatch.setattr(Room, "is_clogged", lambda *_: False)
     seen = Trial(seed, ["joins", "strays", "tiny", "late"], ["node_wipe", "failover"]).run()
     assert seen["commits"] or seen["refusals"]
 
@@ -194,7 +194,7 @@ def test_a_campaign_that_only_the_order_of_the_tape_fits_finishes_through_faults
     rng.shuffle(tasks)
     site = Site(inventory((np.argsort(files) // 40).tolist()), shares=(60,) * 4, drives=3)
     site.submit("shuffled", tasks)
-    assert site.status("shuffled").state == "running" and site.engine.scheduler.guarded.guard
+    assert site.status("shuffled").state == "running" and site.engine.scheduler.steering.guard
     for node in site.nodes.storage.values():
         site.wait(rng.uniform(100, 1_000))
         node.kill(site.now)

@@ -147,23 +147,6 @@ def test_new_nodes_get_the_rest_of_the_cap_once_all_that_had_a_share_are_written
     site.until(lambda: not any(it.used_bytes for it in site.nodes.storage.values() if it.alive))
 
 
-@pytest.mark.old_scheduler
-def test_a_large_new_file_waits_for_its_share_until_the_running_tasks_can_do_without():
-    site = Site(tidy(40), shares=(2, 2))
-    for node in site.nodes.storage.values():
-        node.most_bytes = int(3.5 * FILE_BYTES)
-    site.fail_over()
-    site.submit("fours", groups(range(40), 4))
-    large = inventory([9], [3 * FILE_BYTES]).set_column(0, "file", tidy(41)["file"][40:])
-    site._ask(site.engine.add_files, ("large", FileBatch(large)))
-    site.nodes.tape._positions = [*site.nodes.tape._positions, 0]
-    site.submit("large", each([40]), seconds=500)
-    site.finish("fours")
-    site.until(lambda: site.used_bytes == 3 * FILE_BYTES)
-    assert shares(site) == [3.5, 0.5]
-    site.finish()
-
-
 @pytest.mark.parametrize("fail_over", [False, True])
 def test_a_task_that_a_correction_makes_too_large_raises_an_alarm_with_its_cure(fail_over):
     site = with_blobs(table := tidy(40), (6,))
@@ -350,7 +333,7 @@ def with_an_early_copy_on_a_node_that_is_down():
 
 def test_the_copies_on_a_node_that_is_down_keep_their_room_if_the_tasks_need_that_node():
     site, node = with_an_early_copy_on_a_node_that_is_down()
-    assert not site.engine.scheduler.guarded.guard.grant(30, FILE_BYTES)
+    assert not site.engine.scheduler.steering.guard.grant(30, FILE_BYTES)
     site.command(Limit(lift=True))
     site.wait(100)
     bring_back(site, node)
@@ -391,7 +374,7 @@ def test_while_a_drain_leaves_no_order_the_way_back_to_the_old_split_is_guarded(
     assert site.command(ChangeNode(node="s1", verb="drain")).changed
     site.fail_over()
     site.wait(10)
-    assert not site.engine.scheduler.guarded.guard.grant(39, FILE_BYTES)
+    assert not site.engine.scheduler.steering.guard.grant(39, FILE_BYTES)
     assert "carousel node drain s1 --undo" in alarm(site, "buffer_too_small").commands
     site.command(Limit(lift=True))
     site.wait(1_000)
@@ -421,7 +404,7 @@ def test_no_repack_correction_or_new_cartridge_changes_a_fixed_order():
     def orders():
         site.fail_over()
         site.wait(30)
-        demand = site.engine.scheduler.guarded.plan.demand
+        demand = site.engine.scheduler.steering.plan.demand
         return [order.tolist() for order in Joins(demand).fixed_orders()]
 
     before, moved = orders(), rng.sample(range(60), 30)

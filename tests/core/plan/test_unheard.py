@@ -33,7 +33,7 @@ def test_an_order_fits_beside_what_the_node_brings_back_however_far_those_tasks_
     node.restart(site.now)
     site.fail_over() if leader == "another" else site.dial()
     site.wait(30)
-    assert site.engine.scheduler.guarded.plan.fallback.fixed
+    assert site.engine.scheduler.steering.plan.fallback.fixed
     site.finish()
     assert set(site.reads.values()) == {1}
 

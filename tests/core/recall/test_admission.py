@@ -6,7 +6,6 @@ import pytest
 
 from carousel.errors import Conflict, TooLarge
 from carousel.protocol.commands import HoldCartridge, Limit
-from tests.support.expected_failures import STEERING
 from tests.support.scheduler import FILE_BYTES, READ_S, Site, each, groups, inventory, tidy
 
 TWO_POOLS = {"grid": (3, 4), "partner": (2, 4)}
@@ -79,7 +78,7 @@ def test_a_small_campaign_whose_files_are_kept_out_for_a_larger_one_is_told_who_
     site.wait(3_000)
     why = site.status("small").why
     assert (why.blockers, why.commands[0]) == (["stalled"], "carousel suspend stalled")
-    assert why.commands[1:] == ["carousel amend stalled --keep-for started"] * STEERING
+    assert why.commands[1:] == ["carousel amend stalled --keep-for started"]
 
 
 @pytest.mark.parametrize("head_start_s", [0, 2_000])
@@ -251,15 +250,6 @@ def test_striped_cartridges_larger_than_the_buffer_are_read_side_by_side():
     site.finish()
     assert len(site.mounts) <= 12
     assert site.ends["all"] < 1.05 * 1_600 * READ_S / 4
-
-
-@pytest.mark.old_scheduler
-def test_a_campaign_is_not_senior_for_having_needed_no_plan():
-    site = Site(tidy(400), planning_s=5)
-    site.offer("reco", groups(range(400), 2))
-    site.submit("skim", each(range(100)))
-    site.wait(60)
-    assert site.engine.scheduler.admission.progress.campaigns == [0, 1]
 
 
 @pytest.mark.parametrize("width", [9, 12])

@@ -1,10 +1,8 @@
 """A healthy campaign gets the room that a stalled one has left."""
 
-from tests.support.expected_failures import CURED, need
+from tests.support.expected_failures import need
 from tests.support.scheduler import Site, each, tidy
 from tests.support.tight_sites import wide_tasks_waiting
-
-pytestmark = CURED
 
 
 def test_a_newcomer_beside_a_stalled_campaign_is_as_fast_as_in_the_room_that_is_left():

@@ -3,12 +3,10 @@
 from functools import partial
 from random import Random
 
-import numpy as np
 import pytest
 
 from carousel.core.catalog.records import TaskState
 from carousel.protocol.commands import HoldCartridge
-from tests.support.expected_failures import STEERING
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, inventory, tidy
 
 FILES = 40  # of each campaign
@@ -99,21 +97,6 @@ def test_a_newcomer_runs_whose_task_is_larger_than_the_room_that_the_sick_have_l
     site.until(lambda: 60 in site.reads and 79 in site.reads, within_s=8_000)
 
 
-@pytest.mark.old_scheduler
-def test_a_backlog_gets_less_room_while_the_drives_lack_it():
-    site = Site(tidy(4_000, 20), (200,), 4, {"grid": (20, 20), "own": (1, 2)})
-    site.submit("long", each(range(3_000)), seconds=1_000, pools=["grid"])
-    site.submit("narrow", each(range(3_000, 4_000)), seconds=100, pools=["own"])
-    site.wait(5_000)
-    admission = site.engine.scheduler.admission
-    limits = []
-    for cramp in (0, 1):
-        admission.outlook.cramp = cramp
-        admission.budgets.update(admission.progress, np.zeros(2), 100, spill=True)
-        limits.append(admission.budgets.accounts[1].soft_limit)
-    assert limits[1] < limits[0] / 2
-
-
 def test_a_sharer_with_nothing_else_to_read_fills_two_thirds_for_a_paused_campaign():
     site = Site(tidy(1_000), (120,))
     site.submit("paused", each(range(600)))
@@ -143,19 +126,6 @@ def test_files_that_a_new_split_leaves_on_other_nodes_take_nothing_from_a_newcom
     site.wait(5_000)
     site.submit("new", each(range(600, 1_000)))
     site.until(lambda: site.fates["new", "committed"] == 400, within_s=3_200)
-    assert STEERING or len(site.engine.scheduler.buffer.shares) == 1  # which needs no new split
-
-
-@pytest.mark.old_scheduler
-def test_a_newcomer_may_use_the_reserves_of_those_that_wait_for_a_campaign_between_retries():
-    site = Site(tidy(600), (120,))
-    fails = dict.fromkeys(range(0, 600, 3), FOR_GOOD)
-    site.submit("retrying", each(range(600)), 1, fails, retries=10_000)
-    site.submit("sharer", each(range(600)), 100)
-    site.wait(3_000)
-    budgets = site.engine.scheduler.admission.budgets
-    assert site.status("sharer").committed < 600 and budgets.accounts[1].reserve
-    assert budgets.kept_bytes == 0
 
 
 def test_the_last_eighth_that_held_tasks_leave_lets_a_stranger_finish():

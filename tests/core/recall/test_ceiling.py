@@ -4,9 +4,8 @@ from random import Random
 
 import pytest
 
-from carousel.core.recall import course
 from tests.support.expected_failures import known
-from tests.support.scheduler import FILE_BYTES, Site, each, groups, tidy
+from tests.support.scheduler import Site, each, groups, tidy
 
 FILES = 3_000
 
@@ -44,30 +43,6 @@ def test_requests_get_room_past_the_ceiling(count):
 def test_requests_whose_files_would_all_fit_in_the_buffer_do_not_wait_for_the_chain():
     site = clogged_site(22)
     assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(22))
-
-
-def stakes_through_new_plans():
-    """Give the files at stake, of the 100 that fit: at first, and after each of ten plans."""
-    site = clogged_site(20)
-    scheduler = site.engine.scheduler
-    found = [scheduler.admission.course.starter.stakes_by_kind.sum()]
-    for _ in range(10):
-        scheduler.replanner.replan()
-        site.wait(150)
-        found.append(scheduler.admission.course.starter.stakes_by_kind.sum())
-    return [stakes_bytes / FILE_BYTES for stakes_bytes in found]
-
-
-@pytest.mark.old_scheduler
-def test_a_new_plan_is_under_the_ceiling_from_its_start(monkeypatch):
-    monkeypatch.setattr(course, "PAST_FRACTION", 1 / 16)  # so that requests stay under it too
-    assert max(stakes_through_new_plans()) <= 60
-
-
-@pytest.mark.old_scheduler
-def test_past_the_ceiling_new_plans_add_only_the_next_tasks_shared_inputs():
-    before, *after = stakes_through_new_plans()
-    assert max(after) <= min(before + 2, 66)  # 60, and the further 16th that requests have
 
 
 def test_a_request_starts_no_task_of_the_chain_that_lacks_other_files():

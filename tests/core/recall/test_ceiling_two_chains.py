@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 
-from tests.support.expected_failures import CURED, known, need
+from tests.support.expected_failures import known, need
 from tests.support.scheduler import FILE_BYTES, Site, tidy
 
 FILES = 3_000
@@ -35,7 +35,6 @@ def test_the_chains_keep_their_pace(requests):
     assert len(site.reads) - before > 280  # the four drives could read 400
 
 
-@CURED
 def test_requests_whose_files_all_fit_do_not_stay_queued():
     site = two_chains(80)
     site.wait(1_000)

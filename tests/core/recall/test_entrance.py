@@ -1,9 +1,6 @@
 """A request with several inputs a task is answered as queued only if it really has to wait."""
 
-import pytest
-
 from carousel.protocol.commands import Limit
-from tests.support.expected_failures import STEERING
 from tests.support.scheduler import Site, groups, tidy
 
 FILES, PER_CARTRIDGE, BUFFER = 6_000, 600, 640  # so a campaign of up to ten files is a request
@@ -15,7 +12,7 @@ def test_a_submit_waits_for_the_tape_service_to_return():
     next(node for node in site.nodes if node.name == "tape").disconnect()
     request = site.offer("wide", WIDE)
     site.wait(5)
-    assert site.status("wide").state == ("running" if STEERING else "queued")
+    assert site.status("wide").state == "running"
     site.dial()
     site.until(lambda: request in site.replies)
     assert site.replies[request].message == "wide is accepted, with 2 tasks"
@@ -38,7 +35,7 @@ def test_an_owner_whose_requests_hold_all_that_they_may_is_answered_at_once():
     began = site.now
     for number in range(50):
         answer = site.submit(f"w{number}", [list(range(number, FILES, PER_CARTRIDGE))])
-    assert ("accepted" if STEERING else "queued") in answer.message and site.now == began
+    assert "accepted" in answer.message and site.now == began
 
 
 def test_a_request_waits_for_no_job_beside_a_large_campaign_with_several_inputs_a_task():
@@ -49,18 +46,3 @@ def test_a_request_waits_for_no_job_beside_a_large_campaign_with_several_inputs_
     assert site.submit("wide", WIDE).message == "wide is accepted, with 2 tasks"
     assert site.submit("plain", [[5], [3_000]]).message == "plain is accepted, with 2 tasks"
     assert site.now == began
-
-
-@pytest.mark.old_scheduler
-def test_a_rush_of_requests_does_not_count_all_the_others_for_each():
-    site = Site(tidy(FILES, PER_CARTRIDGE), (10 * BUFFER,))
-    site.command(Limit(drives=0))
-    requests, counts = site.engine.scheduler.admission.requests, []
-    for number in range(130):
-        site.submit(f"w{number}", [[number, number + PER_CARTRIDGE]])
-        counts.append(requests.counts)
-    assert counts[-1] == counts[110]
-    site.wait(1)
-    assert requests.counts > counts[-1]
-    site.command(Limit(lift=True))
-    site.finish()

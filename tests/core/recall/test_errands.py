@@ -4,7 +4,6 @@ import pytest
 
 from carousel.core.catalog.records import GroupSet
 from carousel.protocol.commands import HoldCartridge, Limit, SetGroup
-from tests.support.expected_failures import STEERING
 from tests.support.scheduler import READ_S, Site, each, inventory, tidy
 
 FILES, PER_CARTRIDGE, BUFFER = 6_000, 600, 640  # so a campaign of up to ten files is a request
@@ -28,11 +27,11 @@ def far_files(site):
 
 def test_a_request_takes_a_drive_at_once_and_the_sweep_reads_on_where_it_ends():
     site = site_with_production()
-    plan, file = site.engine.scheduler.guarded.plan, far_files(site)[0] - 300
+    plan, file = site.engine.scheduler.steering.plan, far_files(site)[0] - 300
     site.submit("one", [[file]])
     site.until(lambda: "one" in site.ends, within_s=2 * VISIT_S + 20)
     site.wait(20 * READ_S)
-    assert site.reads[file + 1] and site.engine.scheduler.guarded.plan is plan
+    assert site.reads[file + 1] and site.engine.scheduler.steering.plan is plan
     site.finish()
     assert set(site.reads.values()) == {1}
 
@@ -107,9 +106,9 @@ def test_a_request_with_several_inputs_needs_no_plan_beside_a_large_one(fail_ove
     site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,), 2, {"grid": (4, 10)})
     site.submit("pairs", [[file, file + 1] for file in range(0, 3_000, 2)])
     site.wait(200)
-    plan = site.engine.scheduler.guarded.plan
+    plan = site.engine.scheduler.steering.plan
     site.submit("wide", [[1_799, 2_399, 5_999], [2_999, 5_999]])
-    assert site.engine.scheduler.guarded.plan is plan
+    assert site.engine.scheduler.steering.plan is plan
     assert list(site.engine.scheduler.queues.booked) == [1]
     if fail_over:
         site.wait(60)
@@ -124,8 +123,6 @@ def test_requests_with_several_inputs_that_would_overfill_the_buffer_take_turns(
     site.command(Limit(drives=0))
     for number in range(150):
         site.submit(f"w{number}", [list(range(number, FILES, PER_CARTRIDGE))])
-    last = site.status("w149")
-    assert STEERING or (last.state == "queued" and "room for all its files" in last.why.message)
     site.command(Limit(lift=True))
     site.finish()
     assert set(site.reads.values()) == {1}
@@ -201,7 +198,6 @@ def test_a_request_interrupts_a_visit_that_has_all_its_reads_on_order(file, fail
     site = Site(tidy(152, 151), (5_000,), 1)
     site.submit("reco", each(range(1, 151)))
     site.until(lambda: len(site.reads) > 3)
-    assert STEERING or not site.engine.scheduler.visits.feeding  # which orders little ahead
     site.submit("one", [[file]])
     if fail_over:
         site.fail_over()

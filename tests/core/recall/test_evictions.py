@@ -12,11 +12,6 @@ LISTS = pytest.mark.parametrize(
 )
 
 
-@pytest.fixture(autouse=True)
-def steering(monkeypatch):
-    monkeypatch.setenv("CAROUSEL_STEERING", "1")
-
-
 def beside_a_stalled_production(tasks, **spec):
     """Twelve requests, one after another, read twice the cap of the production's files."""
     site = Site(tidy(FILES), pools=POOLS)

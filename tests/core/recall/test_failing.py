@@ -5,8 +5,7 @@ import itertools
 import pytest
 
 from carousel.core.catalog.records import TaskState
-from carousel.core.recall.orders import Orders
-from carousel.core.recall.steering import orders as steering
+from carousel.core.recall.steering.orders import Orders
 from tests.support.scheduler import Site, each, groups, inventory, tidy
 
 DAY_S, MOUNT_S = 86_400, 35
@@ -149,8 +148,7 @@ def test_a_task_that_fails_again_in_its_later_sweep_is_still_freed():
 
 @pytest.mark.parametrize("whole_cartridge", [False, True])
 def test_a_try_that_gets_no_room_takes_the_ordinary_way(monkeypatch, whole_cartridge):
-    monkeypatch.setattr(Orders, "admit_failing", lambda *_: [])
-    monkeypatch.setattr(steering.Orders, "order_failing", lambda *_: [])
+    monkeypatch.setattr(Orders, "order_failing", lambda *_: [])
     site = Site(tidy(20))
     site.nodes.tape.drives.unreadable |= {"T0"} if whole_cartridge else set()
     spoiled(site, [5], groups(range(20), 2))

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.support.expected_failures import STEERING
 from tests.support.node_faults import staged
 from tests.support.scheduler import Site, each, groups, inventory
 from tests.support.tight_sites import wide_tasks_waiting
@@ -85,7 +84,7 @@ def test_joined_tasks_that_share_files_with_a_stalled_campaign_do_not_take_a_mou
     site.submit("new", tasks, pools=["grid"])
     site.wait(1_500)
     assert site.catalog.campaign("new").state[free].all()  # the others wait for the stalled one
-    assert site.status("new").committed >= (70 if STEERING else 88)
+    assert site.status("new").committed >= 70
     site.set_pool("empty", True)
     site.finish()
     assert set(site.reads.values()) == {1}

@@ -5,7 +5,7 @@ import pytest
 from carousel.core.catalog.records import GroupSet, TaskState
 from carousel.core.seats import Seats
 from carousel.protocol.commands import HoldCartridge, Limit
-from tests.support.expected_failures import STEERING, known, need
+from tests.support.expected_failures import known, need
 from tests.support.scheduler import FILE_BYTES, FOR_GOOD, Site, each, groups, tidy
 
 FILES, PER_CARTRIDGE, BUFFER = 6_000, 600, 128  # so a campaign of up to two files is a request
@@ -60,7 +60,7 @@ def test_a_campaign_with_no_claims_has_no_seat_until_it_is_retried(
     site.finish("next")
     runs = len(site.runs)
     site.tell("old0", "retry", [0])
-    assert site.engine.scheduler.queues.seats == (set() if STEERING and width == 1 else {0})
+    assert site.engine.scheduler.queues.seats == (set() if width == 1 else {0})
     site.until(lambda: len(site.runs) > runs)
 
 
@@ -220,13 +220,7 @@ def test_a_request_is_served_though_a_slow_flood_that_is_past_its_limit_claims_i
     site.command(Limit(lift=True))
     scheduler = site.engine.scheduler
     last = scheduler.queues.all[site.catalog.campaign("last").id]
-    site.until(
-        lambda: (
-            scheduler.recall.is_backed_up(last)
-            if STEERING
-            else scheduler.admission.requests.barring
-        )
-    )
+    site.until(lambda: scheduler.recall.is_backed_up(last))
     assert is_served(site, "bob", groups([5_000, 5_001], width), 500, pools=["grid"])
 
 

@@ -13,26 +13,16 @@ LINKED = {
 }
 
 
-@pytest.fixture(autouse=True)
-def steering(monkeypatch):
-    monkeypatch.setenv("CAROUSEL_STEERING", "1")
-
-
 @pytest.mark.parametrize("tasks", LINKED.values(), ids=LINKED)
 @pytest.mark.parametrize("switch_s", [95, 310])
-def test_half_read_tasks_of_the_other_scheduler_go_on_with_no_second_read(
-    monkeypatch, tasks, switch_s
-):
-    monkeypatch.setenv("CAROUSEL_STEERING", "0")
+def test_half_read_tasks_of_an_earlier_leader_go_on_with_no_second_read(tasks, switch_s):
     site = Site(tidy(FILES), shares=(12, 12, 12))
     site.submit("linked", tasks)
     site.submit("single", each(range(0, FILES, 3)))
     site.submit("request", groups(range(150, 154), 2))
     site.wait(switch_s)
     assert site.used_bytes
-    monkeypatch.setenv("CAROUSEL_STEERING", "1")
     site.fail_over()
-    assert site.engine.context.settings.steering
     site.finish()
     assert set(site.reads.values()) == {1}
 

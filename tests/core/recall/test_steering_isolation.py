@@ -1,17 +1,10 @@
 """A sick sharer delays only the tasks that share its files, and costs the others few mounts."""
 
-import pytest
-
 from carousel.protocol.commands import Limit
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, tidy
 
 FILES, HUNG_S = 240, 10**7
 POOLS = {"grid": (3, 4), "sick": (10, 8)}
-
-
-@pytest.fixture(autouse=True)
-def steering(monkeypatch):
-    monkeypatch.setenv("CAROUSEL_STEERING", "1")
 
 
 def unshared_left(site, tasks, shared):

@@ -11,7 +11,6 @@ from carousel.coordinator.survey import Survey
 from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Patterns
-from carousel.core.status import campaign_rows
 from carousel.protocol.commands import HoldCartridge, SetGroup, SetHook
 from carousel.protocol.worker import Ended, Report
 from tests.support.deliveries import Delivering
@@ -262,7 +261,6 @@ def test_a_sharer_that_a_third_campaign_bars_will_read_nothing_on_a_site_at_rest
     site.step("skim", "reco", {"with_raw": True})
     site.head("other")
     site.wait(6_000)
-    site.engine.scheduler.admission.budgets.barring = frozenset({(1, 2)})
     assert site.status("other").open and site.status("reco").ending == "held"
 
 
@@ -359,22 +357,3 @@ def test_a_wait_behind_held_pairs_ends_beside_a_barred_sharer_on_a_busy_site():
     site.head("other", each(range(400)))
     site.wait(6_000)
     assert site.status("reco").ending == "held"
-
-
-def test_status_answers_between_a_new_plan_and_its_first_budgets(monkeypatch):
-    site, seen = Works(700, shares=(128,)), []
-    job_done = site.engine.job_done
-
-    def then_ask(*given):
-        job_done(*given)
-        if not site.engine.scheduler.admission.course:
-            seen.extend(campaign_rows(site.engine, [0, 1]))
-
-    site.head("request", [[0]], seconds=5_000)
-    site.head("production", each(range(300, 700)))
-    site.wait(300)
-    monkeypatch.setattr(site.engine, "job_done", then_ask)
-    scheduler = site.engine.scheduler
-    scheduler.entrance.seat([scheduler.queues.requests[0]])  # it takes the production's column
-    site.wait(100)
-    assert "production" in [row.name for row in seen]

@@ -33,11 +33,6 @@ class Room:
     def largest_gap_bytes(self) -> int:
         return max([store.room_bytes - store.used_bytes for store in self._open], default=0)
 
-    @property
-    def extent_bytes(self) -> int:
-        """The room, and what nodes still hold beyond theirs, as they do after a new split."""
-        return max(self.room_bytes, self.used_bytes + self.free_bytes)
-
     def store(self, node: int) -> Store:
         for new in self._context.nodes[len(self.stores) :]:
             self.stores.append(Store(new, self.index))

@@ -12,7 +12,7 @@ from carousel.core.catalog.records import Phase
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.ties import gains_if_it_yields
 from carousel.core.plan.demand import distinct
-from carousel.core.recall.orders import Lack
+from carousel.core.recall.guarded import Lack
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.entrance import PromisingEntrance

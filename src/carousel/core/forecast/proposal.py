@@ -20,7 +20,7 @@ from carousel.core.forecast.forecaster import Forecaster
 from carousel.core.forecast.model import USUAL_SPREAD, End, Floats, Site, Work
 from carousel.core.forecast.tape_times import Tape
 from carousel.core.plan.demand import Demand, Flags, Ints, Want, distinct
-from carousel.core.plan.planner import least_buffer_bytes, make_plan
+from carousel.core.plan.proof import least_buffer_bytes, prove
 from carousel.core.plan.proposals import refusal
 from carousel.core.tasks.readers import WIDE_READERS
 from carousel.errors import BadInput, Conflict, Unavailable
@@ -328,7 +328,7 @@ def _out_of_reach(picture: Picture, new: _Newcomer, tasks: TaskBatch, least_byte
     if not (new.work.is_linked and demand.wants):
         return ""
     want = Want(1 + max(it.campaign for it in demand.wants), tasks, np.ones(tasks.count, np.bool_))
-    is_let_in = make_plan(replace(demand, wants=[*demand.wants, want])).certified
+    is_let_in = prove(replace(demand, wants=[*demand.wants, want])).certified
     return "" if is_let_in else "it would be queued until others have made room"
 
 

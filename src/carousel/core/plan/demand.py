@@ -54,8 +54,6 @@ class Demand:
     replaced: tuple[Entries, ...] = ()  # what the columns said before, the oldest first
     last: dict[int, bytes] = field(default_factory=dict)  # see OrdersProven
     names: Sequence[str] = ()  # of the cartridges
-    has_choice: bool = False  # some files could be read from another library instead
-    doubled: Flags | None = None  # by cartridge: all its files could
     promised_bytes: int = 0  # are kept at every turn, for requests that come after the last
 
     @property

@@ -208,12 +208,6 @@ class Guard:
         self._measure()
         return sum(self._fallback.splits[0]) - self._sure_bytes
 
-    @property
-    def most_early_bytes(self) -> int:
-        """What is on disk ahead of its turn, and what more is sure to be granted."""
-        self._measure()
-        return self._early_bytes + self._sure_bytes
-
     def headroom_bytes(self, wanted_bytes: float) -> int:
         """How much more is sure to be granted. Work it out afresh if it seems less than wanted."""
         if self._sure_bytes < wanted_bytes:
@@ -235,11 +229,6 @@ class Guard:
             self._early_at[file] = True
             self._add(self._due[file], size)
             self._sure_bytes -= size
-
-    def new_early_bytes(self, files: Ints) -> int:
-        """Return what counting these distinct files would take of the headroom."""
-        early = self._early_among(files)
-        return int(self._files.size[early[~self._early[early]]].sum())
 
     def catch_up(self, on_disk: Ints) -> bool:
         """Count the copies that came without asking. Say whether the invariant is still sure."""

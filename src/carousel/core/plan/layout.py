@@ -72,15 +72,6 @@ class Layout:
         self.leads: Flags = major & near & ~self._far[task]  # by edge
         self.turn = self._turns(home)  # by task: the rank at which the drives come to it
 
-    def entangled_bytes(self) -> tuple[Floats, Floats]:
-        """For each cartridge, its bytes that wait for leads on others, and the bytes of those."""
-        part, on = self._part * self.leads, self._on
-        away = np.add.reduceat(part * (on != self.home[self._task]), self._starts)
-        whole = np.add.reduceat(part, self._starts)
-        here = np.bincount(on, part * (away > 0)[self._task], self._count)
-        mean = np.bincount(self.home, whole * (away > 0), self._count)
-        return here.astype(np.float64), np.maximum(np.bincount(self.home, away, self._count), mean)
-
     def _major(self) -> Flags:
         """A small file among large ones on its cartridge is no different from them."""
         inputs, task, part = self._inputs, self._task, self._part

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from carousel.core.plan.certificate import gap_bytes
-from carousel.core.plan.demand import Demand, Ints
+from carousel.core.plan.certificate import fit_by_turn, gap_bytes
+from carousel.core.plan.demand import Demand, Flags, Ints
 from carousel.core.plan.guard import Fallback, find_fallback, improvise_fallback
 from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.repeats import repeated
@@ -75,9 +75,39 @@ def prove_joins(demand: Demand, joins: Joins | None) -> tuple[Ints, int, Fallbac
 def _largest_unread_bytes(demand: Demand) -> int:
     if not demand.wants:
         return 0
-    unread = np.zeros(len(demand.size), np.bool_)
-    for want in demand.wants:
-        is_open = repeated(want.open, np.diff(want.tasks.offsets)) if want.joined else want.open
-        unread[want.tasks.inputs[is_open]] = True
+    unread = _wanted(demand)
     unread[demand.on_disk] = False
     return int(demand.size.max(initial=0, where=unread))
+
+
+def shortfall(demand: Demand) -> int | None:
+    """The room needed, gaps included, if the demand is not sure of a plan whenever it is asked."""
+    if not has_joins(demand):
+        return None
+    joins = Joins(demand)
+    fallback = find_fallback(demand, joins)
+    if fallback and fallback.splits == demand.splits:
+        return None
+    return _least_need_bytes(joins, demand.splits)
+
+
+def least_buffer_bytes(demand: Demand) -> int:
+    """What must be on disk at once in the most frugal order found, gaps on the nodes left out."""
+    least_bytes = int(demand.size.max(initial=0, where=_wanted(demand)))
+    if not has_joins(demand):
+        return least_bytes
+    joins = Joins(demand)
+    return max(least_bytes, _least_need_bytes(joins, [(int(joins.size[joins.wanted].sum()),)]))
+
+
+def _least_need_bytes(joins: Joins, splits: list[tuple[int, ...]]) -> int:
+    return min(int(fit_by_turn(joins, turn, splits)[0].max()) for turn in joins.fixed_orders())
+
+
+def _wanted(demand: Demand) -> Flags:
+    """Return for each file whether an open task reads it."""
+    wanted = np.zeros(len(demand.size), np.bool_)
+    for want in demand.wants:
+        is_open = repeated(want.open, np.diff(want.tasks.offsets)) if want.joined else want.open
+        wanted[want.tasks.inputs[is_open]] = True
+    return wanted

@@ -6,18 +6,14 @@ from typing import NamedTuple
 
 import numpy as np
 
+from carousel.core.plan import proof
 from carousel.core.plan.blocked import with_blocked_last
 from carousel.core.plan.certificate import gap_bytes
 from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import Fallback, find_fallback
 from carousel.core.plan.joins import Joins, has_joins
-from carousel.core.plan.lots import parts
-from carousel.core.plan.planner import (
-    least_buffer_bytes,
-    make_plan,
-    shortfall,
-)
-from carousel.core.plan.proof import Proof, Prover
+from carousel.core.plan.parts import parts
+from carousel.core.plan.proof import Proof, Prover, least_buffer_bytes, shortfall
 from carousel.core.plan.repeats import repeated
 from carousel.core.plan.unheard import with_sure_first
 from carousel.errors import CarouselError, TooLarge
@@ -52,7 +48,7 @@ def propose(
     halted: frozenset[int] | None = None,
     unheard_bytes: int = 0,
     sick: frozenset[int] = frozenset(),
-    prove: Prover = make_plan,
+    prove: Prover = proof.prove,
 ) -> Proposal:
     """Plan for the active campaigns, and for as many of the waiting ones as fit beside them.
 
@@ -118,7 +114,7 @@ def _apart(demand: Demand) -> frozenset[int]:
 
 
 def in_the_way(
-    demand: Demand, want: Want, yielding: frozenset[int], prove: Prover = make_plan
+    demand: Demand, want: Want, yielding: frozenset[int], prove: Prover = proof.prove
 ) -> frozenset[int]:
     """The fewest of these running campaigns that must give up their claims for one that waits to
     come in. None, if that would not help, or if it is enough that the others' files leave.

@@ -111,7 +111,6 @@ def sourced(demand: Demand, joiners: list[Want], sources: Sources, seconds: Seco
     settled, load_s = np.zeros(len(cartridge), np.bool_), np.zeros(len(sources.drives))
     unread = ~settled
     unread[demand.on_disk] = False  # those get a place too, since they may be lost
-    single, double = np.zeros((2, len(sources.library)), np.bool_)
     for wants in tiers([*demand.wants, *joiners]):
         wanted = wanted_files(wants, len(cartridge))
         files = np.flatnonzero(wanted & ~settled).astype(np.int32)
@@ -119,8 +118,6 @@ def sourced(demand: Demand, joiners: list[Want], sources: Sources, seconds: Seco
         first, (second, second_position) = cartridge[files], seconds(files)
         moved = choose(sources, first, second, demand.size[files] * unread[files], load_s)
         cartridge[files[moved]], position[files[moved]] = second[moved], second_position[moved]
-        free = has_choice(sources, first, second) & ~sources.closed[first]
-        single[cartridge[files[~free]]] = double[cartridge[files[free]]] = True
     files = np.flatnonzero(cartridge != demand.cartridge).astype(np.int32)
     listed = Entries(files, *(it[files] for it in (demand.size, demand.cartridge, demand.position)))
     replaced = (*demand.replaced, listed)
@@ -129,8 +126,6 @@ def sourced(demand: Demand, joiners: list[Want], sources: Sources, seconds: Seco
         cartridge=cartridge,
         position=position,
         replaced=replaced,
-        doubled=double & ~single,
-        has_choice=bool(double.any()),
     )
 
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.plan.demand import Demand, Flags, Want
-from carousel.core.plan.lots import parts
+from carousel.core.plan.parts import parts
 
 _OPEN = int(TaskState.OPEN)
 

@@ -18,7 +18,6 @@ from carousel.core.catalog.records import Cause, OutputsUnflagged, Phase, TaskFl
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, Want, distinct
 from carousel.core.recall.additions import Additions
-from carousel.core.recall.booking import has_claims
 from carousel.core.recall.turnstile import Turnstile
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import HELD_STATES, TaskQueues
@@ -396,3 +395,7 @@ def _tasks_of(queue: TaskQueue) -> TaskBatch:
 
 def stays_single(queue: TaskQueue) -> bool:
     return len(_tasks_of(queue).inputs) == _tasks_of(queue).count
+
+
+def has_claims(campaign: Campaign) -> bool:
+    return campaign.active and any(campaign.facts.counts[: LAST_CLAIMING + 1])

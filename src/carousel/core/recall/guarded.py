@@ -2,6 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
+from enum import Enum, auto
 from typing import NamedTuple
 
 import numpy as np
@@ -15,12 +16,20 @@ from carousel.core.plan.proof import Proof
 from carousel.core.recall import mount_rule
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
-from carousel.core.recall.orders import AHEAD_FRACTION, Lack
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 
+# Reads on order hold room, so they take only this much of what is free. That is hours of work at
+# a real site, and keeps the drives streaming through any failover.
+AHEAD_FRACTION = 1 / 8
 PACKING_FRACTION = 1 / 16  # of the buffer: if gaps on the nodes could waste more, they are packed
+
+
+class Lack(Enum):
+    NOTHING = auto()
+    FILES = auto()  # none that may be read
+    ROOM = auto()
 
 
 class Blockage(NamedTuple):

@@ -54,7 +54,6 @@ class Obstacles:
         self.resting: dict[int, float] = {}  # cartridge: until when
         self.setbacks: dict[int, _Setback] = {}  # by file
         self._rests: dict[int, int] = {}  # cartridge: how many, since it last gave a file
-        self.slow_visits = 0  # begun since the reads slowed down
         self._in_a_row, self._latest = 0, (0, "")  # failures; the file and error of the last
         self._next_visit_at = 0.0
 
@@ -81,7 +80,6 @@ class Obstacles:
 
     def visit_begun(self, mount_s: float) -> None:
         if self.slowed:
-            self.slow_visits += 1
             self._next_visit_at = self._context.now + SLOW_MOUNTS * mount_s
             self._context.timers.set(self._next_visit_at, self._rested)
 

@@ -24,9 +24,8 @@ from carousel.core.plan.splits import Choice
 from carousel.core.plan.stills import Stills
 from carousel.core.recall.additions import Additions
 from carousel.core.recall.entrance import REOPENED, Entrance
-from carousel.core.recall.guarded import Blockage, Guarded
+from carousel.core.recall.guarded import Blockage, Guarded, Lack
 from carousel.core.recall.media import Media
-from carousel.core.recall.orders import Lack
 from carousel.core.recall.sharing import Sharing
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue

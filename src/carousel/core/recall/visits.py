@@ -10,7 +10,6 @@ from carousel.core.buffer.validity import NO_FILE
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.plan.demand import Ints
-from carousel.core.plan.fairness import Lane
 from carousel.core.recall.failing import mount_cost_s
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
@@ -48,12 +47,7 @@ class Visit:
         self.failed: set[int] = set()  # files that it could not read, which get another mount
         self.is_retry = False  # of files that keep failing
         self.withdrawn = False  # its reads have been asked back
-        self.lane: Lane | None = None  # whose share of the drives it uses
-        self.on_errand = False  # it reads for requests, and the sweep leaves it alone
-
-    def serve(self, lane: Lane | None, *, on_errand: bool = False) -> None:
-        self.lane, self.on_errand = lane, on_errand
-        self.more |= on_errand
+        self.group: str | None = None  # whose share of the drives it uses
 
     def want_more(self, low_bytes: float) -> None:
         self.low_bytes = low_bytes

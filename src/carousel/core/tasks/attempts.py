@@ -16,7 +16,6 @@ from carousel.core.catalog.suspicion import Spell
 from carousel.core.durations import Durations
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import Presence
-from carousel.core.plan.fairness import Party
 from carousel.core.tasks.backlog import Backlog
 from carousel.core.tasks.breaker import Breaker
 from carousel.core.tasks.overflow import Entry
@@ -24,6 +23,7 @@ from carousel.core.tasks.runtimes import MIN_SAMPLES, RunTimes
 from carousel.protocol.commands import is_external
 from carousel.protocol.worker import Input, Resources, WorkerHello, lease_pool
 
+Party = tuple[object, ...]  # a group, or a group and an owner
 SLOTS_PER_WAITING = 8  # a worker may hold one waiting attempt for so many slots, and at least one
 DEADLINE_MARGIN = 1.5  # times a task's likely run time: a pilot with less time left does not get it
 FRESH_FRACTION = (

@@ -13,7 +13,7 @@ from scipy.sparse import csr_array
 
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.plan.demand import Ints, run_starts, spans
-from carousel.core.plan.lots import parts as parts_of
+from carousel.core.plan.parts import parts as parts_of
 from carousel.locality import prefetch
 
 WIDE_READERS = 64  # a file with more in one run is handled with arrays rather than task by task

@@ -10,10 +10,10 @@ from collections.abc import Callable, Iterator, Mapping
 from itertools import islice
 
 from carousel.core.catalog.groups import Groups
-from carousel.core.plan.allotments import MAX_RANK, PRIORITY_FACTOR
-from carousel.core.plan.fairness import Party, fractions
-from carousel.core.tasks.attempts import Pool, TaskQueue
+from carousel.core.tasks.attempts import Party, Pool, TaskQueue
 
+PRIORITY_FACTOR = 16.0
+MAX_RANK = 64  # steps of priority that are told apart, so that weights stay finite
 Urgency = Callable[[TaskQueue], tuple[float, ...]]  # a key by which the next to be served is least
 
 SHORTLIST = 128  # campaigns that dispatch compares at a time
@@ -32,7 +32,7 @@ def urgency_in(pool: Pool, queues: list[TaskQueue], known: Groups) -> Urgency:
     groups: set[Party] = {group for group, _ in parties}
     groups.update([(name,) for name in ("", *known.by_name) if holdings[name,].attempts])
     slots = max(pool.slots, sum([holdings[group].attempts for group in groups]))
-    due = {group: part * slots for group, part in fractions(list(groups), known.shares).items()}
+    due = {group: part * slots for group, part in _fractions(groups, known.shares).items()}
     books = {both: (holdings[both[0]], holdings[both[1]], due[both[0]]) for both in parties}
 
     def urgency(queue: TaskQueue) -> tuple[float, ...]:
@@ -113,3 +113,10 @@ def _in_turn(lists: list[list[TaskQueue]]) -> Iterator[TaskQueue]:
             left.rotate(-1)
         else:
             left.popleft()
+
+
+def _fractions(groups: set[Party], shares: Mapping[str, float]) -> dict[Party, float]:
+    """Return each group's share. Groups that have none split the rest equally."""
+    listed = {group: shares[str(group[0])] for group in groups if group[0] in shares}
+    rest = max(1 - math.fsum(shares.values()), 0) / max(len(groups) - len(listed), 1)
+    return {group: listed.get(group, rest) for group in groups}

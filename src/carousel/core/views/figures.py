@@ -25,7 +25,7 @@ from carousel.core.interface import Job
 from carousel.core.outputs.deletion import scope
 from carousel.core.peers.node import LiveNode
 from carousel.core.plan.demand import Flags, Ints, sums
-from carousel.core.plan.lots import parts
+from carousel.core.plan.parts import parts
 from carousel.core.recall.libraries import Library
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
 from carousel.core.views.groups import GroupFigures

@@ -41,7 +41,7 @@ class GroupFigures:
                 row.attempts += queue.load
                 row.slots += queue.load - slotless[number]
                 row.buffer_bytes += buffer_bytes.get(number, 0)
-        drives = Counter(v.lane.group for v in of.visits.open.values() if v.mounted and v.lane)
+        drives = Counter(visit.group for visit in of.visits.open.values() if visit.mounted)
         limits = of.group_room.limits_bytes()
         kept = of.group_room.kept_by_group() if groups else Counter()
         for name, row in rows.items():

@@ -9,7 +9,6 @@ from itertools import islice
 import numpy as np
 
 from carousel.core.context import Context
-from carousel.core.plan.fairness import Lane
 from carousel.core.recall import mount_rule
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.libraries import Library
@@ -242,7 +241,7 @@ class Drives:
     def _begin_turn(self, mount: Mount, turn: Turn) -> None:
         owner, mount.turn = turn.owner, turn
         turn.party, turn.is_quick = owner.party, self._turns.is_quick(owner)
-        mount.visit.lane = Lane(owner.party.group, "", 0, owner.is_request)
+        mount.visit.group = owner.party.group
         self._reading.read_early(turn)
         self._turns.count_turn(owner, owner.party, turn.is_quick, 1)
         if mount.visit.mounted:

@@ -11,10 +11,10 @@ from itertools import islice
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints, distinct
-from carousel.core.recall.booking import booked_inputs
-from carousel.core.recall.entrance import Entrance, stays_single
+from carousel.core.recall.entrance import Entrance, has_claims, stays_single
 from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.needs import Need, Refusal
 from carousel.core.recall.steering.steering import Steering
@@ -118,7 +118,7 @@ class PromisingEntrance(Entrance):
 
     def _started(self, queue: TaskQueue) -> None:
         if not (queue.single or queue.id in self._queues.seats):
-            self._promise(queue, distinct(booked_inputs(queue.campaign)))
+            self._promise(queue, distinct(_promised_inputs(queue.campaign)))
             self._replan()
         self._steering.roster.changed(queue)
 
@@ -163,3 +163,11 @@ class PromisingEntrance(Entrance):
             return self._catalog.files.largest_bytes > max(self._buffer.shares, default=0)
         is_own = refusal.whose is need and not need.account.backlog_bytes
         return is_own and (need.linked or self._steering.gapless is not None)
+
+
+def _promised_inputs(request: Campaign) -> Ints:
+    """Return the files, with repeats, that need its promise. Those of riders have another's."""
+    if not has_claims(request):
+        return np.zeros(0, np.int32)
+    own = np.flatnonzero(~request.rides()) if request.root.readers else None
+    return request.claimed_inputs(own)

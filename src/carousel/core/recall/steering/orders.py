@@ -3,23 +3,25 @@
 from carousel.core.buffer.copies import Buffer
 from carousel.core.context import Context
 from carousel.core.recall import mount_rule
-from carousel.core.recall.guarded import Guarded
+from carousel.core.recall.failing import mount_cost_s
+from carousel.core.recall.guarded import AHEAD_FRACTION, Guarded
 from carousel.core.recall.media import Media
-from carousel.core.recall.orders import (
-    AHEAD_FRACTION,
-    MAX_READS_AHEAD,
-    MAX_READS_ORDERED,
-    RETRY_FRACTION,
-    short_order_bytes,
-)
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.needs import Need
 from carousel.core.recall.steering.scale import Scale
 from carousel.core.recall.visits import FEW_READS, Visit, Visits
 from carousel.core.tasks.queues import TaskQueues
-from carousel.protocol.tape import Read
+from carousel.protocol.tape import Read, Timing
 
 START_FRACTION = 1 / 4  # of a campaign's window, for its least orders; twice that of what is free
+RETRY_FRACTION = 1 / 32  # of the free room, for one try of a cartridge's failing files
+SHORT_MOUNTS = 3  # a short order keeps a drive reading for so long, and so through a failover
+MAX_READS_AHEAD = 10_000  # of one visit: as many as CTA wants for a mount
+MAX_READS_ORDERED = 1_024  # in one step: a burst of orders, and then of arrivals, holds up commits
+
+
+def short_order_bytes(timing: Timing) -> float:
+    return SHORT_MOUNTS * mount_cost_s(timing) * timing.drive_bytes_per_s
 
 
 class Orders:

@@ -12,8 +12,8 @@ from carousel.core.buffer.copies import Buffer
 from carousel.core.context import Context
 from carousel.core.peers import shares
 from carousel.core.plan.demand import Ints, sums
+from carousel.core.recall.guarded import Lack
 from carousel.core.recall.media import Media
-from carousel.core.recall.orders import Lack
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.report import Cause, Obstacle
 from carousel.core.recall.steering.entrance import PromisingEntrance

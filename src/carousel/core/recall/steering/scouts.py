@@ -8,11 +8,17 @@ from msgspec.structs import replace
 from carousel.core.catalog.files import Files
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.suspicion import Spell
-from carousel.core.recall.scouts import LEFT_FRACTION, MAX_SCOUTS, SPELL_FRACTION, candidates
+from carousel.core.plan.demand import Ints
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.needs import Need
 from carousel.core.recall.steering.room import STALLED, Room
 from carousel.core.recall.steering.scale import Scale
+from carousel.core.tasks.backlog import GOLDEN_RATIO
+
+MAX_SCOUTS = 16  # in one bad spell: in a real outage each is a mount that was made in vain
+SPELL_FRACTION = 1 / 8  # of the buffer: for all of them, unless the first is larger
+LEFT_FRACTION = 1 / 32  # of the buffer: each leaves so much free, and its own size
+CHOICE = 64  # neighbouring tasks, of which the one with least to read is taken
 
 
 class Scouts:
@@ -52,7 +58,7 @@ class Scouts:
             tasks = np.flatnonzero(queue.campaign.state == TaskState.OPEN)
             costs = {
                 task: cost_bytes
-                for task in candidates(tasks, number, queue.breaker.failed)
+                for task in _candidates(tasks, number, queue.breaker.failed)
                 if (cost_bytes := self._cost_bytes(need, task))
             }
             if costs:
@@ -62,3 +68,17 @@ class Scouts:
                     break
                 return replace(spell, scout=task, scouts=number, scouted_bytes=all_bytes)
         return replace(spell, scout=None, scouts=MAX_SCOUTS)
+
+
+def _candidates(tasks: Ints, scout: int, failed: set[int]) -> list[int]:
+    """Return the tasks from which the scout with this number is taken, the best first.
+
+    There may be room for only one or two. So those come from the two ends, first the one that is
+    further from the failures: a run of bad files reaches both only if no task is sound.
+    """
+    if scout > 2:
+        tasks = tasks[int(len(tasks) * ((scout - 2) * GOLDEN_RATIO % 1)) :]
+    elif len(tasks):
+        fail_early = sum(failed) <= len(failed) * (int(tasks[0]) + int(tasks[-1])) / 2
+        tasks = tasks[:: -1 if fail_early == (scout == 1) else 1][: len(tasks) // MAX_SCOUTS + 1]
+    return list(tasks[:CHOICE].tolist())

@@ -13,9 +13,8 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import Demand, Ints, Want, distinct
 from carousel.core.plan.guard import Fallback, Guard
 from carousel.core.plan.proof import Proof, prove
-from carousel.core.recall.guarded import PACKING_FRACTION, Guarded
+from carousel.core.recall.guarded import PACKING_FRACTION, Guarded, Lack
 from carousel.core.recall.media import Media
-from carousel.core.recall.orders import Lack
 from carousel.core.recall.report import Cause
 from carousel.core.recall.retries import Retries
 from carousel.core.recall.steering.balance import Balance

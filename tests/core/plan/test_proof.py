@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from carousel.core.plan.certificate import gap_bytes
-from carousel.core.plan.planner import least_buffer_bytes, make_plan, shortfall
+from carousel.core.plan.proof import least_buffer_bytes, prove, shortfall
 from tests.support.scheduler import FILE_BYTES, Site, each, groups, inventory, tidy
 from tests.support.tight_sites import demand
 
@@ -56,8 +56,7 @@ def test_a_certified_plan_can_be_followed_however_its_files_are_placed():
         ]
         nodes = rng.randint(1, 4)
         shares = [rng.uniform(6, 24) / nodes for _ in range(nodes)]
-        plan = make_plan(demand(table, campaigns, shares))
-        assert sorted(plan.files.tolist()) == list(range(count)), seed
+        plan = prove(demand(table, campaigns, shares))
         if plan.certified and plan.fallback:
             certified += 1
             assert all(can_follow(plan, campaigns, rng) for _ in range(5)), seed
@@ -98,7 +97,7 @@ def test_a_chain_of_overlapping_tasks_fits_in_whatever_order_it_is_listed():
     rng = Random(3)
     tasks = rng.sample([[file, file + 1] for file in range(299)], 299)
     table = inventory([rng.randrange(10) for _ in range(300)])
-    plan = make_plan(demand(table, [tasks], [6]))
+    plan = prove(demand(table, [tasks], [6]))
     assert plan.certified and can_follow(plan, [tasks], rng)
 
 
@@ -121,21 +120,15 @@ def test_a_hot_file_costs_only_its_own_size():
 def test_all_pairs_need_all_their_files_at_once(room, fits):
     tasks = [list(pair) for pair in itertools.combinations(range(10), 2)]
     asked = demand(tidy(10), [tasks], [room])
-    assert make_plan(asked).certified == fits
+    assert prove(asked).certified == fits
     assert shortfall(asked) == (None if fits else 10 * FILE_BYTES)
 
 
 def test_files_on_disk_count_until_their_last_task():
     tasks = groups(range(40), 2)
     halves = np.arange(0, 20, 2, dtype=np.int32)
-    assert not make_plan(demand(tidy(40), [tasks], [10.5], on_disk=halves)).certified
-    assert make_plan(demand(tidy(40), [tasks], [11], on_disk=halves)).certified
-
-
-def test_a_hundred_campaigns_each_have_a_column_of_their_own():
-    plan = make_plan(demand(tidy(100), [each([file]) for file in range(100)], [5]))
-    readers = plan.kinds.readers[plan.lot_kind[plan.lot]]
-    assert (readers == np.eye(100, dtype=bool)).all()
+    assert not prove(demand(tidy(40), [tasks], [10.5], on_disk=halves)).certified
+    assert prove(demand(tidy(40), [tasks], [11], on_disk=halves)).certified
 
 
 def test_a_large_joined_campaign_keeps_its_sweep_when_it_comes_after_a_small_one():
