@@ -69,6 +69,7 @@ class Checker(Observer):
         self._spares: set[int] = set()
         self._inputs: dict[int, list[int]] = {}  # the copies given to each attempt
         self._runs: dict[int, Run] = {}
+        self._unsettled: dict[int, Run] = {}
         self._fates: defaultdict[tuple[str, int], Counter[str]] = defaultdict(Counter)
         self._refused: set[int] = set()
         self._fences = Fences(self.books)
@@ -113,7 +114,8 @@ class Checker(Observer):
         if reason == "lost" and copy.copy in self._spares:
             return
         task = books.promised_to(copy.file, is_evicted=reason == "evicted")
-        self.seen["evictions"] += reason == "evicted"
+        if reason == "evicted":
+            self._judge_eviction(copy)
         was_gone = stay.returned and books.recorded_as_gone(copy.copy)
         was_gone |= copy.copy < books.floors[name]
         if task and reason == "lost" and was_gone and books.joined(copy.file):
@@ -125,6 +127,18 @@ class Checker(Observer):
             self.seen["copies deleted after their write-off"] += 1
             return
         require(task is None, "early delete", f"{copy} on {name} was {reason}, but {task} reads it")
+
+    def _judge_eviction(self, copy: Copy) -> None:
+        """The file must have served another campaign, and no task that needs it may be running."""
+        self.seen["evictions"] += 1
+        readers = [it for it in self.books.accounts if copy.file in it.readers]
+        is_served = any(not it.claimants(copy.file) for it in readers)
+        require(is_served, "early delete", f"{copy} was evicted, and no campaign is done with it")
+        for run in self._unsettled.values():
+            account, attempt = self.books.account(run.script.name), run.attempt
+            reads_it = run.end_s > self.clock.now and copy.copy in self._inputs[attempt.attempt]
+            is_needed = account and attempt.task in account.claimants(copy.file)
+            require(not (reads_it and is_needed), "early delete", f"{attempt} lost {copy}")
 
     def removed(self, copy: Copy, now: float, reason: Reason) -> None:
         del self._stays[copy.copy]
@@ -140,7 +154,7 @@ class Checker(Observer):
 
     def started(self, run: Run) -> None:
         attempt = run.attempt
-        self._runs[attempt.attempt] = run
+        self._runs[attempt.attempt] = self._unsettled[attempt.attempt] = run
         self._fates[run.script.name, attempt.task]["started"] += 1
         self.seen["runs"] += 1
         account = self.books.account(run.script.name)
@@ -154,6 +168,7 @@ class Checker(Observer):
     def settled(self, run: Run, fate: Fate, now: float) -> None:
         """Promise 2, as the workers hear it."""
         attempt = run.attempt
+        self._unsettled.pop(attempt.attempt, None)
         self._fates[run.script.name, attempt.task][fate] += 1
         account = self.books.account(run.script.name)
         won = account is not None and account.winners.get(attempt.task) == attempt.attempt

@@ -204,6 +204,19 @@ def test_an_open_output_is_noticed_where_its_path_has_a_link(tmp_path):
     assert host(tmp_path, code).splitlines() == ["", "left a file of its task open"]
 
 
+def test_an_input_that_stays_mapped_with_no_descriptor_is_noticed(tmp_path):
+    (tmp_path / "task/work").mkdir(parents=True)
+    (tmp_path / "task/input").write_bytes(b"AAAA")
+    code = f"""import ctypes
+libc = ctypes.CDLL(None); libc.mmap.restype = ctypes.c_void_p
+it = Process('/home'); it.note_import(); it.enter('{tmp_path}/task/work', {{}}, [])
+print(it.leave())
+with open('{tmp_path}/task/input') as file:
+    libc.mmap(None, ctypes.c_size_t(4), 1, 1, file.fileno(), ctypes.c_long(0))
+print(it.leave())"""
+    assert host(tmp_path, code).splitlines() == ["", "left a file of its task open"]
+
+
 @pytest.mark.parametrize("name", ["struct", "time"])
 def test_a_sent_module_may_have_the_name_of_a_standard_one(tmp_path, name):
     (tmp_path / f"{name}.py").write_text("run = 'sent'")

@@ -279,7 +279,14 @@ class Process:
                 # An input that is read in place lies elsewhere, and may be emptied after its task.
                 if path.startswith((self._folder, *map(os.path.realpath, self._inputs))):
                     return True
-        return False
+        return self._has_mapped_file()
+
+    def _has_mapped_file(self) -> bool:
+        """Return whether a file of the task is still mapped. A later task may get that file."""
+        with open("/proc/self/maps", "rb") as file:
+            mappings = file.read()
+        paths = self._folder, *map(os.path.realpath, self._inputs)
+        return any(b" " + os.fsencode(path) in mappings for path in paths)
 
     def _note_exit_work(self, *arguments: object, **more: object) -> object:
         """Replaces `atexit.register`. What a library registers as it loads is for no task."""

@@ -7,7 +7,8 @@ A copy counts as untouched only on the kernel's word. Its times would not do: th
 a write through a mapping need not change them.
 
 - An inotify watch ends at the first open for writing, change of attributes, or further link.
-- A write lease is granted only while no other process has the file open or mapped.
+- A write lease is granted only while no other process has the file open or mapped. On overlayfs
+  the lease misses a mapping, so a function's process also ends if it keeps a mapping.
 """
 
 import asyncio

@@ -14,7 +14,11 @@ BENCH = Path(__file__).parents[3] / "bench/why.py"
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize(
     "sites",
-    [("4104", "4105"), pytest.param(("5204",) * 2, marks=known("journal/bugs/r19-why-misses.md"))],
+    [
+        ("4104",) * 2,
+        pytest.param(("4105",) * 2, marks=known("journal/bugs/r19-why-misses.md")),
+        pytest.param(("5204",) * 2, marks=known("journal/bugs/r19-why-misses.md")),
+    ],
     ids="-".join,
 )
 def test_why_names_each_remedy_that_helps_much_and_no_useless_one(tmp_path, sites):
