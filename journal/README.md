@@ -250,3 +250,5 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [site-buffer](site-buffer.md) | The site's own disk as the buffer |
 | [steering-against-the-recall-tests](steering-against-the-recall-tests.md) | What the tests of recall, plans and the buffer found in the steering |
 | [blocks](blocks.md) | Whoever blocks a campaign says so |
+| [review-of-tests-with-the-steering](review-of-tests-with-the-steering.md) | Review of the tests that changed with the steering |
+| [second-reading-of-the-data-path](second-reading-of-the-data-path.md) | A second reading of the data path |

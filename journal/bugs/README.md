@@ -1149,3 +1149,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [lone-bad-host-commits-in-silence](lone-bad-host-commits-in-silence.md) | A bad host that was alone at the start committed cut outputs in silence |
 | [restore-forgets-a-hold](restore-forgets-a-hold.md) | A restore freed the copies that a `collect` was holding |
 | [checker-sees-rereads-under-load](checker-sees-rereads-under-load.md) | The checker reported second reads that never happened, on a loaded machine |
+| [kept-mapping-sees-next-input](kept-mapping-sees-next-input.md) | A mapping that a function kept showed the next task's input |
