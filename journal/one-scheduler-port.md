@@ -124,3 +124,19 @@ Opening a whole tranche at once would save about a tenth of a simulation. It was
 | p99 `status` in the crowd | 0.14 s | 0.21 s |
 | Failover, until `status` answers | 1.1 s | 1.8 s |
 | The leader's memory with the big campaign | 1.0 GB | 0.9 GB |
+
+## After the switch
+
+Limits and the timer of cuts changed after the table above. So the weeks were run once more, on the fresh seed 301 and the code of the switch. The referee found no violation. 0.5.0 was not run on this seed.
+
+| | `trains` | `weather` | `sky` | `biobank` | `beamlines` | `seismic` |
+| --- | --- | --- | --- | --- | --- | --- |
+| pace | 1.11 | 1.13 | **1.24** | 1.01 | **1.21** | **1.26** |
+| p99 stretch | 1.2 | 1.3 | 1.2 | 1.8 | 1.3 | 1.6 |
+| urgent campaign, hours | 2.7 | 2.5 | 2.3 | 4.0 | 1.6 | 2.0 |
+| over its calm time | 1.23 | 1.04 | 1.00 | 1.03 | 1.00 | 1.11 |
+
+**Helix in full has no result with the steering.** Its simulation was stopped after 44 CPU-minutes, and the old scheduler's took 25. So the leader's cost for each task may be much higher than before.
+
+The test of the main job on a stand-in for Lustre timed out in one run of the whole suite, and passed in 16 runs alone. One file was never restored, and the site was overdue with that file.
+The stand-in marked a restore as running before it started the restore, so a kill of the gateway between the two would leave exactly that. The stand-in now does both in one step. That cause was inferred, and not confirmed.
