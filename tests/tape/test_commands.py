@@ -28,7 +28,7 @@ for path; do
     case $verb in
     hsm_state) echo "$path: (0x9) $([ -e "$released" ] && echo released) exists archived" ;;
     hsm_action) echo "$path: $([ -e "$busy" ] && echo RESTORE running || echo NOOP)" ;;
-    hsm_restore) # As in Lustre, no kill of the caller leaves a restore that is marked and never runs.
+    hsm_restore) # As in Lustre, a restore that is marked runs, even if its caller is killed.
         setsid -w sh -c 'touch "$4"; (sleep 0.1; cp "$1" "$2"; rm -f "$3" "$4") &' sh \\
             "$SITE/tape$name" "$path" "$released" "$busy" ;;
     hsm_release) touch "$released"; : > "$path" ;;
