@@ -114,4 +114,4 @@ Both are seconds in runs of days, so they should move no published score.
 
 ## Since then
 
-The two finds about mappings are [mended](bugs/kept-mapping-sees-next-input.md). The others are open.
+The two finds about mappings are [mended](bugs/kept-mapping-sees-next-input.md). So is the refusal after half a file: `StreamServer._run` shuts the line for every kind of request. The others are open.

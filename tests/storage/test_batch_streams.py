@@ -6,8 +6,8 @@ import threading
 
 import pytest
 
-from carousel.errors import BadInput, Corrupt, NoRoom
-from carousel.net import errands
+from carousel.errors import BadInput, Corrupt, NoRoom, Unavailable
+from carousel.net import errands, steps
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Input
 from carousel.storage import batch_streams, wire
@@ -92,3 +92,14 @@ async def test_a_copy_that_is_absent_or_damaged_spoils_no_other(rig, tmp_path):
     came = await rig.worker._stream("s1", lambda x: [*batch_streams.download(x, inputs, paths)])
     assert came == [True, False, False, True, False, False, True]
     assert {path.read_bytes() for path, has in zip(paths, came, strict=True) if has} == {data}
+
+
+async def test_no_refusal_is_taken_for_the_end_of_a_copy_that_shrinks(rig, tmp_path, monkeypatch):
+    data, opens = LARGE[:100_000], steps.open_file
+    await rig.tape.deliver(read_of(1, data), data)
+    (await until(lambda: list(tmp_path.rglob("*.ok"))))[0].write_bytes(data[:-9])
+    monkeypatch.setattr(steps, "open_file", lambda path, _: opens(path))  # it shrinks after that
+    inputs, paths = [Input(1, 1, "s1", len(data))], [tmp_path / "in"]
+    with pytest.raises(Unavailable):
+        await rig.worker._stream("s1", lambda x: [*batch_streams.download(x, inputs, paths)])
+    assert data.startswith(paths[0].read_bytes())

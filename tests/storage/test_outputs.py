@@ -322,10 +322,15 @@ async def test_a_node_that_cannot_start_on_a_full_disk_says_so(tmp_path, monkeyp
         outputs.Outputs(tmp_path, 1_000, print)
 
 
-async def test_a_large_output_that_changes_after_it_was_hashed_is_refused(rig, tmp_path):
-    (path := tmp_path / "out").write_bytes(LARGE)
+@pytest.mark.parametrize("size_bytes", [100_000, 9_000_000])
+async def test_a_large_output_that_changes_after_it_was_hashed_is_refused(
+    rig, tmp_path, size_bytes
+):
+    before, after = (mark + bytes(size_bytes) for mark in (b"\1\0\1", b"\0\2\0"))
+    assert zlib.adler32(before) == zlib.adler32(after)
+    (path := tmp_path / "out").write_bytes(before)
     hashed = survey(tmp_path, ["out"])
-    path.write_bytes(bytes(4096) + LARGE[4096:])
+    path.write_bytes(after)
     with pytest.raises(Corrupt):
         await rig.worker.store_files(KEY, tmp_path, ["out"], known=hashed)
     assert await rig.listing("s1") == await rig.listing("s2") == await rig.listing("s3") == []

@@ -26,10 +26,10 @@
 #endif
 
 enum { SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME,
-       SEND_BODY, FILL_BODY, TAKE_PAGES };
+       SEND_BODY, FILL_BODY, TAKE_PAGES, HASH };
 /* Troubles. A positive one is a file's errno. */
 enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5, FORGED = -6 };
-enum { VERSION = 7, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+enum { VERSION = 8, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
 /* So many bytes of TLS records are read at once, in a stream that is longer than the least. */
 enum { GATHERED_BYTES = 1 << 17, LEAST_GATHERED_BYTES = 1 << 17, MOST_RECORD_BYTES = 19 << 10 };
 enum { SPACE_BYTES = CACHED_BYTES + GATHERED_BYTES };
@@ -47,6 +47,7 @@ static struct {
     void *(*buffer_over)(const void *data, int size);
     long (*set_result_at_end)(void *buffer, int result);
     uint32_t (*adler32)(uint32_t sum, const void *data, uint32_t size);
+    int (*xxh3)(void *state, const void *data, size_t size);
 } lent;
 
 /* As in open_data.py. */
@@ -77,6 +78,7 @@ typedef struct Runner {
     char *space;
     char *pages; /* if not NULL, what is appended is put in this mapping of the file */
     int report_to, socket, ticks, step_count, file, owns_file, is_gathering;
+    void *xxh3; /* if not NULL, what is kept is added to this state, and not to the adler32 */
     void *tls;
     Tagging *tagging; /* if bodies go by the open data channel */
     Step steps[MOST_STEPS];
@@ -286,8 +288,9 @@ static int append(Runner *r, const char *data, int64_t size) {
     return 0;
 }
 
-static int keep_with_adler32(Runner *r, const char *data, int64_t size) {
-    r->outcome.adler32 = lent.adler32(r->outcome.adler32, data, (uint32_t)size);
+static int keep(Runner *r, const char *data, int64_t size) {
+    if (r->xxh3) lent.xxh3(r->xxh3, data, size);
+    else r->outcome.adler32 = lent.adler32(r->outcome.adler32, data, (uint32_t)size);
     return append(r, data, size);
 }
 
@@ -305,14 +308,13 @@ static int pour(Runner *r, int64_t size, int (*sink)(Runner *, const char *, int
 }
 
 static int pour_pieces(Runner *r, int64_t most) {
-    r->outcome.adler32 = 1;
     for (int64_t length;; r->outcome.count += length) {
         int trouble = move_all(r, 0, (char *)&length, sizeof length);
         if (trouble) return trouble;
         if ((length = le64toh(length)) < 0) return BAD_PIECE;
         if (!length) return 0;
         int fits = length <= most - r->outcome.count;
-        if ((trouble = pour(r, length, fits ? keep_with_adler32 : drop))) return trouble;
+        if ((trouble = pour(r, length, fits ? keep : drop))) return trouble;
         if (!fits) return TOO_LONG;
     }
 }
@@ -351,9 +353,13 @@ static int take_step(Runner *r, Step *step) {
         return (r->owns_file = r->file >= 0) ? 0 : errno;
     case POUR:
         r->outcome.adler32 = (uint32_t)step->number;
-        result = keep_with_adler32(r, step->data, step->length);
-        return result ? result : pour(r, step->size - step->length, keep_with_adler32);
+        result = keep(r, step->data, step->length);
+        return result ? result : pour(r, step->size - step->length, keep);
+    case HASH:
+        r->xxh3 = step->data;
+        return 0;
     case PIECES:
+        r->xxh3 = step->data;
         return pour_pieces(r, step->size);
     case SYNC:
         return fsync(r->file) ? errno : 0;
@@ -434,7 +440,7 @@ static int brief(Runner *r, PyObject *line, PyObject *rows) {
     for (int n = 0; n < r->step_count; n++)
         if (!parse_step(PyTuple_GetItem(rows, n), &r->steps[n])) return 0;
     r->tls = (void *)(uintptr_t)tls, r->pages = NULL, r->file = -1, r->owns_file = r->is_gathering = 0;
-    r->tagging = (Tagging *)(uintptr_t)tagging, r->outcome = (Outcome){0};
+    r->tagging = (Tagging *)(uintptr_t)tagging, r->xxh3 = NULL, r->outcome = (Outcome){0};
     return r->step_count >= 0;
 }
 

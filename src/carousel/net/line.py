@@ -28,6 +28,7 @@ from carousel.net import proxy as proxies
 from carousel.net.native import ffi as _ffi
 from carousel.net.native import lib as _lib
 from carousel.net.steps import Broken as Broken
+from carousel.net.xxh3 import Xxh3
 from carousel.streams import CACHED_BYTES, Adler32, FileSink, Sink
 
 if NATIVE := native.IS_LOADED:
@@ -347,19 +348,22 @@ class Line:
         return size, adler32
 
     def _pour_natively(self, left_bytes: int, sink: Sink) -> bool:
-        if not (NATIVE and isinstance(sink, FileSink) and isinstance(sink.digest, Adler32)):
+        if not (NATIVE and isinstance(sink, FileSink) and isinstance(sink.digest, Adler32 | Xxh3)):
             return False
         # A long stream's end goes apart, since only there must each packet wake the reader.
         end_bytes = WAKE_BYTES + 2 * RECORD_BYTES if left_bytes > PIECE_BYTES else 0
         size = min(left_bytes - end_bytes, SLICE_BYTES)
         self._doze(size := size - size % CACHED_BYTES if end_bytes else size)  # whole frames
         sink.will_write(size)
-        pour = steps.pour(b"", size, sink.digest.value)
-        if address := sink.address(size):
-            _, sink.digest.value = self._take((steps.TAKE_PAGES, b"", 0, address), pour)
-            sink.file.seek(size, io.SEEK_CUR)
+        address, digest = sink.address(size), sink.digest
+        target: steps.Step = (steps.TAKE_PAGES, b"", 0, address)
+        target = target if address else steps.take_file(sink.file.fileno())
+        if isinstance(digest, Xxh3):
+            self._take(target, (steps.HASH, digest.state, 0, 0), steps.pour(b"", size))
         else:
-            _, sink.digest.value = self._take(steps.take_file(sink.file.fileno()), pour)
+            _, digest.value = self._take(target, steps.pour(b"", size, digest.value))
+        if address:
+            sink.file.seek(size, io.SEEK_CUR)
         self.moved_bytes += size
         sink.wrote(size)
         return True

@@ -5,9 +5,10 @@ import struct
 from typing import Any
 
 from cryptography.hazmat.bindings._rust import _openssl
+from xxhash import _xxhash  # type: ignore[attr-defined]
 from zlib_ng import zlib_ng
 
-VERSION = 7  # of _errands.c. A build of another, left in a checkout, is not used
+VERSION = 8  # of _errands.c. A build of another, left in a checkout, is not used
 _TLS_FUNCTIONS = (
     *("SSL_read", "SSL_write", "SSL_get_error", "ERR_clear_error", "SSL_set_fd", "SSL_set_bio"),
     *("BIO_new_mem_buf", "BIO_set_mem_eof_return"),
@@ -31,8 +32,9 @@ try:
     from carousel.net._errands import lend
 
     _tls = [address(ffi.addressof(lib, name)) for name in _TLS_FUNCTIONS]
-    _functions = [*_tls, _adler32 := _exported(zlib_ng, "zng_adler32")]
+    _sums = [_exported(zlib_ng, "zng_adler32"), _exported(_xxhash, "XXH3_128bits_update")]
+    _functions = [*_tls, *_sums]
     lend(VERSION, struct.pack(f"{len(_functions)}P", *_functions))
-    IS_LOADED = bool(_adler32)
+    IS_LOADED = all(_sums)
 except (ImportError, TypeError):
     IS_LOADED = False

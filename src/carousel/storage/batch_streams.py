@@ -72,7 +72,7 @@ class BatchServer:
             head = framed(wire.Reply(size=entry.size, adler32=entry.adler32))
             errand += steps.open_file(path, entry.size), steps.send_file(head, 0, entry.size)
         while (sent := await run(*errand)).error:
-            if errand[sent.steps_done][0] != steps.OPEN:  # no reply may follow a part of a file
+            if errand[sent.steps_done][0] != steps.OPEN:
                 raise Unavailable("the storage node could not read the file to its end")
             refusal = wire.refusal(Unavailable("the copy cannot be opened: ask for it alone"))
             errand[: sent.steps_done + 2] = [steps.send(framed(refusal))]

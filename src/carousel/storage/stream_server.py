@@ -21,6 +21,7 @@ from carousel.net.errands import Errands
 from carousel.net.line import Broken
 from carousel.net.open_data import TrustedNetworks
 from carousel.net.steps import Outcome, Step
+from carousel.net.xxh3 import Xxh3
 from carousel.storage import disk, probe, wire
 from carousel.storage.batch_streams import BatchServer
 from carousel.storage.buffer import Buffer
@@ -139,6 +140,8 @@ class StreamServer:
             if errand[outcome.steps_done][0] in (steps.SEND, steps.SEND_FILE):
                 pipe.line.shut()  # nothing may follow half a message
             raise pipe.broken(outcome.error)
+        if outcome.error and errand[outcome.steps_done][0] == steps.SEND_FILE:
+            pipe.line.shut(SHUT_WR)  # or a reply could pass for the rest of a short file
         return outcome
 
     async def _serve(self, pipe: Pipe, request: wire.StreamRequest) -> bool:
@@ -174,11 +177,11 @@ class StreamServer:
             return await self._await(pipe, verdict)
         with self._outputs.drafting(put.key, size, put.sha256, new=True) as (draft, commit):
             go_ahead = steps.send(framed(wire.Reply(open_key=self._open(pipe, size))))
-            create, fill = steps.create(draft, size), steps.pieces(size)
+            create, fill = steps.create(draft, size), steps.pieces(size, (xxh3 := Xxh3()).state)
             came = await self._run(pipe, create, go_ahead, fill, steps.sync())
             if came.error:
                 raise came.error
-            commit((came.size, came.adler32) == (size, put.adler32), verdict.give)
+            commit((came.size, xxh3.digest()) == (size, put.xxh3), verdict.give)
             await self._await(pipe, verdict)
 
     def _open(self, pipe: Pipe, size_bytes: int) -> bytes:
@@ -237,7 +240,6 @@ class StreamServer:
         finally:
             self._downloads.release()
         if sent.error:
-            pipe.line.shut(SHUT_WR)  # or a reply could pass for the rest of a short file
             await self._doubt(request)
 
     async def _send_copy(self, pipe: Pipe, request: wire.GetCopy) -> Outcome:
