@@ -7,6 +7,7 @@ from decimal import Decimal
 import pytest
 
 from carousel.client import Client
+from carousel.errors import BadInput
 from tests.support.clusters import Shell, write_files
 
 ALL, FILES, MB = {"datasets": ["raw"]}, 4, 2**20
@@ -105,3 +106,23 @@ def test_a_sample_and_usage_count_all_of_a_commands_processes(carousel):
     total = carousel.client.usage().groups[0].total
     assert total.cpu_s >= 1 and 0 <= total.peak_memory_bytes - sample["peak_memory_bytes"][0] < MB
     assert "PEAK MEMORY" in carousel("usage")
+
+
+def test_an_attempt_that_breaks_a_requirement_fails(carousel):
+    script = 'printf "read 5\nkept {task}\n" > "$CAROUSEL_COUNTERS"; date > {output}/x'
+    rows = run(carousel, "lossy", ["{script}", script], retries=0, require="kept + 4 >= read")
+    assert [row["state"] for row in rows] == ["held"] + ["committed"] * 3
+    assert "is false, with kept = 0, read = 5" in carousel("failures", "lossy")
+    assert "neither a counter" in carousel("amend", "lossy", "--require", "a / 2 > 0", status=2)
+    assert "revision 2" in carousel("amend", "lossy", "--require", "kept < read")
+    carousel("retry", "lossy")
+    carousel("wait", "lossy")
+
+
+def test_a_lease_that_lacks_a_required_counter_does_not_commit(carousel):
+    client, inputs = carousel.client, {"files": "*0.dat"}
+    client.submit({"name": "lent", "external": True, "require": "n > 0", "inputs": inputs})
+    with client.leases("lent") as leases:
+        with pytest.raises(BadInput, match="no counter named n"):
+            leases.take()[0].commit()
+        assert leases.take()[0].commit(counters={"n": 1})

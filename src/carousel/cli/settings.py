@@ -31,6 +31,9 @@ Send = Annotated[
 ]
 Unsend = Annotated[list[str] | None, _option("Likewise.", "NAME")]
 Container = Annotated[Text, _option("Likewise; or `none`.", "IMAGE")]
+Require = Annotated[
+    list[str] | None, _option("All the rules on counters; or `none`. Likewise.", "RULE")
+]
 Pools = Annotated[Text, _option("With commas between them; or `all`.", "NAMES")]
 Retries = Annotated[int | None, _option("Further attempts after a failure.", "N")]
 MaxRunning = Annotated[int | None, _option("Attempts at a time; 0 for no limit.", "N")]
@@ -61,6 +64,7 @@ def change(
     pools: Text,
     codes: tuple[Text, Text, Text],
     container: Text,
+    require: list[str] | None,
     **others: object,
 ) -> SettingsChange | None:
     """None if no such option was given."""
@@ -74,6 +78,7 @@ def change(
         "send": files[0] or [],
         "sent": dict.fromkeys(files[1] or []),
         "container": _image(container),
+        "require": [] if require == ["none"] else require,
         "pools": _words(pools, "all"),
         "final_exit_codes": _words(codes[0], "none"),
         "temporary_exit_codes": _words(codes[1], "none"),

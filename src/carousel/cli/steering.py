@@ -154,6 +154,7 @@ def amend(
     send_: settings.Send = None,
     unsend: settings.Unsend = None,
     container: settings.Container = None,
+    require: settings.Require = None,
     pools: settings.Pools = None,
     retries: settings.Retries = None,
     max_running: settings.MaxRunning = None,
@@ -189,16 +190,12 @@ def amend(
         intermediate=intermediate, memory_growth=memory_growth, time_growth=time_growth,
         keep_logs=keep_logs, trace_processes=trace_processes, discard_unread=discard_unread,
         max_running=max_running, container=container, gpus=gpus, files_per_task=files_per_task,
-        optional_files=optional_files or [], keep_for=keep_for,
+        optional_files=optional_files or [], keep_for=keep_for, require=require,
     )  # fmt: skip
     change = commands.Amend(
-        campaign=campaign,
-        priority=priority,
-        command=_checked(command, script),
-        destination=None if delivery == commands.DestinationChange() else delivery,
-        settings=running,
-        dry_run=dry_run,
-    )
+        campaign=campaign, priority=priority, command=_checked(command, script), settings=running,
+        destination=None if delivery == commands.DestinationChange() else delivery, dry_run=dry_run,
+    )  # fmt: skip
     if change == commands.Amend(campaign=campaign, dry_run=dry_run):
         raise BadInput("give --priority, a setting, or a new command after --")
     send(cluster, change, as_json, ask=bool(intermediate or discard_unread) and not yes)

@@ -33,7 +33,7 @@ from carousel.storage.client import StorageClient
 from carousel.waits import first, in_thread
 from carousel.worker import pilot, writeback
 from carousel.worker.collect import collect
-from carousel.worker.folder import complete_inputs
+from carousel.worker.folder import check_counters, complete_inputs
 from carousel.worker.function_host import WithInputs
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
@@ -71,6 +71,7 @@ class Lease(WithInputs):
         self._won: asyncio.Future[bool | None] = loop.create_future()  # None: it is not known
         self._receipt: bytes | None = None
         self._counters = self._tree = ""
+        self._rules = job.payload.require
         self._fault: NoResult | None = None
 
     @property
@@ -135,6 +136,7 @@ class Lease(WithInputs):
 
     def _checked_names(self) -> list[str]:
         """Raises OSError if the disk has lost a write to an input or to the output."""
+        check_counters(self._rules, self._counters, "")
         for path in self._paths:
             writeback.check(path)
         for name in (names := self._add_receipt()):

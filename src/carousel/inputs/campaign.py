@@ -19,7 +19,7 @@ from carousel.inputs import companions, listings, selection, values
 from carousel.inputs.document import Dictionary, Document, Keys
 from carousel.inputs.selection import Rules
 from carousel.inputs.source import Source, shown
-from carousel.protocol import destination, excuses, patterns, shell, template
+from carousel.protocol import destination, excuses, patterns, requirements, shell, template
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import (
     EXTERNAL,
@@ -261,7 +261,7 @@ def _read_words(document: Document, table: dict[str, Any]) -> None:
     for key in ("final_exit_codes", "temporary_exit_codes"):
         if type(table.get(key)) is int:
             table[key] = [table[key]]
-    for key in ("pools", "may_fail", "required_outputs", "send"):
+    for key in ("pools", "may_fail", "require", "required_outputs", "send"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
     if isinstance(table.get("command"), list):
@@ -314,6 +314,10 @@ def _check_payload(document: Document, spec: CampaignSpec, columns: tuple[str, .
         excuses.parse(spec.may_fail)
     except BadInput as error:
         raise document.error(("may_fail",), str(error)) from error
+    try:
+        list(map(requirements.parse, spec.require))
+    except BadInput as error:
+        raise document.error(("require",), str(error)) from error
     for key, required in ((runs, []), ("required_outputs", spec.required_outputs)):
         try:
             template.check(spec.command, required, scope)

@@ -26,6 +26,7 @@ Gpus = Annotated[int, Meta(ge=0, le=1_000)]
 Image = Annotated[str, Meta(max_length=4_096)]
 Growth = Annotated[float, Meta(ge=1, le=100)]
 Excuses = Annotated[list[str], Meta(max_length=100)]  # each as `excuses.parse` reads it
+Rules = Annotated[list[Annotated[str, Meta(max_length=200)]], Meta(max_length=100)]
 FilesPerTask = Annotated[int, Meta(ge=1, le=MAX_INPUTS_PER_TASK)]
 BytesPerTask = Annotated[int, Meta(ge=1, le=2**62)]
 Argv = Annotated[list[str], Meta(min_length=1, max_length=1_000)]
@@ -169,6 +170,7 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     in_place: bool = False  # inputs are read-only, and not copied where a worker sees the buffer
     container: Image = ""  # the Apptainer image in which its commands run
     gpus: Gpus = 0
+    require: Rules = []  # on each attempt's counters, as `requirements.parse` reads them
 
 
 class SettingsChange(Strict, frozen=True, kw_only=True):
@@ -200,6 +202,7 @@ class SettingsChange(Strict, frozen=True, kw_only=True):
     files_per_task: FilesPerTask | None = None
     bytes_per_task: BytesPerTask | None = None
     optional_files: list[str] = []  # these join those of a step's `Reading`
+    require: Rules | None = None
 
 
 class Command(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag=True):

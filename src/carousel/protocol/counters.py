@@ -19,8 +19,8 @@ ENTRY = r'"([^"]+)":([^,}]+)'  # finds a name and its number in a result
 
 Number = int | Decimal
 _EXACT = decimal.Context(prec=decimal.MAX_PREC, Emin=decimal.MIN_EMIN, Emax=decimal.MAX_EMAX)
-_NAME = re.compile(r"[^\W\d][\w./+-]{0,63}")
-_NUMBER = re.compile(r"[+-]?(?:\d+\.?\d*|\.\d+)(?:[eE][+-]?\d{1,3})?", re.ASCII)
+NAME = re.compile(r"[^\W\d][\w./+-]{0,63}")
+NUMBER = re.compile(r"[+-]?(?:\d+\.?\d*|\.\d+)(?:[eE][+-]?\d{1,3})?", re.ASCII)
 _SEPARATOR = re.compile(r"[=:\s]")
 
 
@@ -53,9 +53,9 @@ def encode(pairs: Iterable[tuple[object, object]]) -> str:
     """Encode names and numbers for a result. Those of one name are added. Raises BadInput."""
     sums: dict[str, Number] = {}
     for name, text in (map(str, pair) for pair in pairs):
-        if not _NAME.fullmatch(name):
+        if not NAME.fullmatch(name):
             raise BadInput(f"{name[:80]!r} is no name of up to 64 letters, digits and _./+-")
-        fits = len(text) <= MAX_DIGITS and _NUMBER.fullmatch(text)
+        fits = len(text) <= MAX_DIGITS and NUMBER.fullmatch(text)
         if not fits or abs(Decimal(text).adjusted()) > MAX_DIGITS:
             raise BadInput(f"{name} has {text[:80]!r}, which is not a number such as 12 or 0.5")
         sums[name] = add(sums.get(name, 0), Decimal(text))

@@ -50,6 +50,7 @@ class Payload(Message):
     in_place: bool = False
     container: str = ""
     has_temporary_codes: bool = False
+    require: list[str] = []
 
     def sendable(self) -> "Payload":
         """An earlier release stored settings of any size, even more than a frame holds."""

@@ -13,7 +13,7 @@ import msgspec
 
 from carousel import files, streams
 from carousel.errors import BadInput
-from carousel.protocol import attachments, counters
+from carousel.protocol import attachments, counters, requirements
 from carousel.protocol.template import Template, Values
 from carousel.protocol.worker import (
     MAX_EMPTY_FOLDERS_CHARACTERS,
@@ -155,6 +155,12 @@ def read_counters(folder: str, log_tail: str) -> str:
     except BadInput as error:
         advice = f"$CAROUSEL_COUNTERS: {error}. Each line is a name and a number: `events 1200`"
         raise NoResult("failed", "bad counters", f"{log_tail}\n{advice}".lstrip("\n")) from None
+
+
+def check_counters(rules: list[str], encoded: str, log_tail: str) -> None:
+    """Raise NoResult if the counters break the campaign's `require`."""
+    if broken := requirements.first_broken(rules, encoded):
+        raise NoResult("failed", broken[0], f"{log_tail}\n{broken[1]}".lstrip("\n"))
 
 
 def remove_all(scratch: str, folders: list[str]) -> list[str]:

@@ -312,6 +312,7 @@ class Shepherd:
                 self._tether.send(orders.Freed())
             had_files = work_was_used()
             counters = folder.read_counters(begin.folder, answer.tail)
+            folder.check_counters(payload.require, counters, answer.tail)
             output, tree = folder.take_output(
                 begin.folder, values, expected, answer.tail, self._lent
             )

@@ -14,8 +14,9 @@ Running = list[tuple[Campaign, int]]  # members, each with its own number for on
 
 
 def recipe(command: list[str], spec: CampaignSpec) -> Hashable:
-    """Give all that a revision stands for: a command, its environment, sent files and image."""
-    return tuple(command), frozenset(spec.env.items()), frozenset(spec.sent.items()), spec.container
+    """Give all that a revision stands for."""
+    given = frozenset(spec.env.items()), frozenset(spec.sent.items()), spec.container
+    return tuple(command), *given, frozenset(spec.require)
 
 
 def revision_for(campaign: Campaign, command: list[str], above: int) -> int:

@@ -12,7 +12,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.outputs.redirect import deliver_again
 from carousel.errors import BadInput, Conflict
-from carousel.protocol import excuses
+from carousel.protocol import excuses, requirements
 from carousel.protocol.commands import (
     SUPPLY,
     Amend,
@@ -51,6 +51,8 @@ def check(spec: CampaignSpec, pools: Collection[str]) -> None:
     if spec.gpus and "CUDA_VISIBLE_DEVICES" in spec.env:
         raise BadInput("with `gpus`, the worker sets CUDA_VISIBLE_DEVICES: take it out of `env`")
     excuses.parse(spec.may_fail)
+    for rule in spec.require:
+        requirements.parse(rule)
     require_sendable(spec.sent)
     if both := set(spec.final_exit_codes) & set(spec.temporary_exit_codes):
         raise BadInput(f"exit code {min(both)} cannot be both final and temporary")
@@ -78,8 +80,8 @@ def check_amendment(campaign: Campaign, amend: Amend) -> None:
 def reconfigure(
     context: Context, campaign: Campaign, amend: Amend, change: SettingsChange
 ) -> tuple[str, list[r.Record]]:
-    """It holds for the campaign's own redos too. Another environment, image or sent file may
-    give other outputs, so they make a new revision, which takes in any new command.
+    """It holds for the campaign's own redos too. Another environment, image, sent file or `require`
+    may give other outputs, so they make a new revision, which takes in any new command.
     """
     if change.intermediate and not (campaign is campaign.root or campaign.root.spec.intermediate):
         raise BadInput(
@@ -184,7 +186,8 @@ def _in_words(setting: tuple[str, Any]) -> str:
     elif value == "":
         value = "none"
     elif isinstance(value, list):
-        value = " ".join(map(str, value)) or ("all" if key == "pools" else "none")
+        value = (" and " if key == "require" else " ").join(map(str, value))
+        value = value or ("all" if key == "pools" else "none")
     return (
         f"{key.replace('_', ' ')} set to {str(value).lower() if isinstance(value, bool) else value}"
     )

@@ -541,4 +541,5 @@ def _payload(queue: TaskQueue) -> Payload:
         in_place=spec.in_place,
         container=spec.container,
         has_temporary_codes=bool(spec.temporary_exit_codes),
+        require=spec.require,
     )
