@@ -77,6 +77,8 @@ class Media:
         return (twin := self._twin(file)) is not None and cartridge == twin[0]
 
     def position(self, file: int, cartridge: int) -> int:
+        if not (self.detours or self.libraries.several):
+            return int(self._files.position.item(file))
         return int(self.positions(np.array([file]), cartridge)[0])
 
     def cartridges(self, files: Ints) -> Ints:
@@ -161,7 +163,9 @@ class Media:
         if file < 0:
             return None
         detail = failure.detail or failure.cause
-        why = f"{self._files.names[file]} cannot be read from {self._name(cartridge)}: {detail}"
+        why = ""
+        if failure.of_the_file:  # a cut takes back thousands of reads, and names are slow to find
+            why = f"{self._files.names[file]} cannot be read from {self._name(cartridge)}: {detail}"
         if file in self.failing:
             if failure.of_the_file:
                 self.failing.failed_again(file, why)

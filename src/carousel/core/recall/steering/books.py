@@ -22,6 +22,7 @@ from carousel.core.tasks.queues import TaskQueues
 
 HUB_READERS, HUB = 16, 1 / 16  # a hub has so many unopened readers, with so much of the cap
 MANY_READERS = 2**10  # a file with more is never gone through together with its readers' inputs
+FEW_READERS, MAX_OWNERS = 16, 48  # in a batch: one campaign's readers of a file; campaigns
 MAX_OWED_AGAIN = 2**14  # lost inputs of open tasks. If more are lost at once, their tasks close
 
 
@@ -124,6 +125,27 @@ class Books:
                     if need.linked and len(tasks := _marked(need, tasks, WAITING)):
                         its.waiting[need] = its.waiting.get(need, 0) + len(tasks)
                         its.wide = [*its.wide, (need, tasks)]
+
+    def single_owners(self, files: Ints) -> tuple[Ints, dict[int, list[Need]]]:
+        """Return a number for each file's set of claimants, and the sets by their numbers.
+
+        The numbers end before the first file that a linked campaign or a crowd reads.
+        """
+        readers, order, count = self._queues.readers, files.argsort(), len(files)
+        sets, needs, ascending = np.zeros(count, np.int64), list[Need](), files[order]
+        for campaign, its, tasks in readers.of(ascending, FEW_READERS) if readers else ():
+            if not (need := self.needs.get(campaign)):
+                continue
+            places = order[ascending.searchsorted(its)]
+            if need.linked or len(needs) == MAX_OWNERS:
+                count = min(count, int(places.min()))
+                continue
+            if len(places) >= FEW_READERS and (crowded := np.bincount(places) >= FEW_READERS).any():
+                count = min(count, int(crowded.argmax()))
+            sets[places[need.queue.campaign.state[tasks] <= LAST_CLAIMING]] |= 1 << len(needs)
+            needs.append(need)
+        numbers = set(sets[:count].tolist())
+        return sets[:count], {n: [it for b, it in enumerate(needs) if n >> b & 1] for n in numbers}
 
     # Stops.
 
@@ -319,10 +341,10 @@ class Books:
         self._settle(file)
         self._unbook(file)
 
-    def ordered(self, file: int, size: int) -> None:
+    def ordered(self, file: int, size: int, owners: list[Need]) -> None:
         if file in self.owed_on:
             self._settle(file)
-        self.on_order[file] = owners = self.claimants(file).owners
+        self.on_order[file] = owners
         for need in owners:
             need.ordered_bytes += size + 1
             need.refusal = None

@@ -14,6 +14,7 @@ from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.libraries import Library
 from carousel.core.recall.media import Media
 from carousel.core.recall.report import Cause
+from carousel.core.recall.steering.batches import Batches
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.needs import Need, Refusal
 from carousel.core.recall.steering.orders import Orders
@@ -54,12 +55,12 @@ class Drives:
     def __init__(
         self,
         context: Context,
-        parts: tuple[Visits, Media, Guarded, Orders],
+        parts: tuple[Visits, Media, Guarded, Orders, Batches],
         rules: tuple[Books, Room, Turns, Reading, Routes],
         scale: Scale,
     ) -> None:
         self._context, self._files, self._scale = context, context.catalog.files, scale
-        self._visits, self._media, self._guarded, self._orders = parts
+        self._visits, self._media, self._guarded, self._orders, self._batches = parts
         self._books, self._room, self._turns, self._reading, self._routes = rules
         self.mounts: dict[int, Mount] = {}  # by visit
         self._on: dict[int, Mount] = {}  # by cartridge
@@ -290,6 +291,10 @@ class Drives:
         self._reading.begin_tranche(turn)
         failed, put_off = self._media.put_off(turn.cartridge)
         while not orders.has_enough(visit):
+            is_plain = owner.is_live and not (put_off or visit.failed or self._guarded.frozen)
+            if is_plain and self._batches.order(turn, visit, reads):
+                mount.head = self._media.position(reads[-1].file, turn.cartridge) + reads[-1].size
+                continue
             if not owner.is_live or (file := self._reading.next_file(turn, mount.head)) is None:
                 return True
             if file in put_off and any(copy.file == failed for copy in visit.pending.values()):

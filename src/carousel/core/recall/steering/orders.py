@@ -63,6 +63,11 @@ class Orders:
             return reads > visit.mounted
         return reads >= FEW_READS and visit.pending_bytes >= self._ahead_bytes
 
+    def wanted(self, visit: Visit) -> tuple[int, float]:
+        """Return how many more reads the visit may take, and the bytes that it lacks."""
+        most = min(self.allowance, MAX_READS_AHEAD - len(visit.pending))
+        return most, min(self._start_bytes, self._ahead_bytes) - visit.pending_bytes
+
     def is_wanted(self, file: int, cartridge: int) -> bool:
         """Return whether a debt is still for an open task, and still to be read from there."""
         doubtful = self._queues.troubled and not self._queues.wanted(file)
@@ -71,24 +76,36 @@ class Orders:
 
     def order(self, visit: Visit, file: int, reads: list[Read]) -> bool:
         """Set room aside and add the read to `reads`. False if the nodes or the guard lack room."""
-        guard, files, size = self._guarded.guard, self._files, self._files.size.item(file)
-        if guard and not guard.grant(file, size):
-            return False
-        if self._guarded.frozen and self._guarded.is_frozen(file):
-            return False
-        if (copy := self._buffer.reserve(file, size)) is None:
-            self.gapless = file if size <= self._buffer.free_bytes else self.gapless
-            return False
-        if file == self.gapless:
-            self.gapless = None
-        if guard:
-            guard.count(file, size)
-        self._books.ordered(file, size)
-        self._visits.expect(copy, visit)
-        visit.last_file, self.allowance = file, self.allowance - 1
-        adler32, floor = files.adler32.item(file), files.floor.item(file)
-        reads.append(Read(copy.id, file, size, adler32, copy.store.name, "", floor))
-        return True
+        return bool(self.order_all(visit, [file], [self._books.claimants(file).owners], reads))
+
+    def order_all(
+        self, visit: Visit, files: list[int], owners: list[list[Need]], reads: list[Read]
+    ) -> int:
+        """Order these files, with their claimants, up to one that lacks room. Return how many."""
+        guarded, guard, buffer, count = self._guarded, self._guarded.guard, self._buffer, len(reads)
+        ordered, expect, listed = self._books.ordered, self._visits.expect, self._files
+        sizes, checksums, floors = listed.size.data, listed.adler32.data, listed.floor.data
+        for file, its in zip(files, owners, strict=True):
+            size = sizes[file]
+            if (guard and not guard.grant(file, size)) or (
+                guarded.frozen and guarded.is_frozen(file)
+            ):
+                break
+            if (copy := buffer.reserve(file, size)) is None:
+                self.gapless = file if size <= buffer.free_bytes else self.gapless
+                break
+            if file == self.gapless:
+                self.gapless = None
+            if guard:
+                guard.count(file, size)
+            ordered(file, size, its)
+            expect(copy, visit)
+            reads.append(
+                Read(copy.id, file, size, checksums[file], copy.store.name, "", floors[file])
+            )
+        if count := len(reads) - count:
+            visit.last_file, self.allowance = files[count - 1], self.allowance - count
+        return count
 
     def order_failing(self, visit: Visit, files: list[int]) -> list[Read]:
         """Order a try of the first of these files, past all limits but the guard's."""

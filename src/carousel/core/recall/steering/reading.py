@@ -50,6 +50,7 @@ class Turn:
     campaigns: list[Need | None] = field(default_factory=list)
     cursor: int = 0
     looked_up: int = 0
+    batch_from: int = 0  # the row before which no batch is tried
     news: int = -1  # the cartridge's, when the rows were made
     window: deque[int] | None = None  # the sweep's next debts, if it opens ahead of its reading
     debts: deque[int] = field(default_factory=deque)  # the owner's, in the order to read them
@@ -157,11 +158,11 @@ class Reading:
             rows = rows[np.argsort(turns.repeat(np.diff(firsts, append=len(rows))), kind="stable")]
         # The least position that is still to come, from which an interrupted sweep goes on.
         starts = np.minimum.accumulate(positions[rows][::-1])[::-1].copy()
-        turn.cursor, turn.looked_up, turn.news = 0, 0, books.news[cartridge]
+        turn.cursor, turn.looked_up, turn.batch_from, turn.news = 0, 0, 0, books.news[cartridge]
         return starts, files[rows], numbers[rows], tasks[rows]
 
     def begin_tranche(self, turn: Turn) -> None:
-        turn.looked_up = 0
+        turn.looked_up = turn.batch_from = 0
         turn.skipped.clear()
         if turn.news != self._books.news[turn.cartridge]:
             turn.rows = None

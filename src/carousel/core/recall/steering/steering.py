@@ -18,6 +18,7 @@ from carousel.core.recall.media import Media
 from carousel.core.recall.report import Cause
 from carousel.core.recall.retries import Retries
 from carousel.core.recall.steering.balance import Balance
+from carousel.core.recall.steering.batches import Batches
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.drives import Drives
 from carousel.core.recall.steering.evictions import Evictions
@@ -65,7 +66,8 @@ class Steering(Guarded):
         )
         self._orders = Orders(context, (buffer, queues, visits, media), books, self, scale)
         rules = books, room, turns, reading, routes
-        self.visitors = Drives(context, (visits, media, self, self._orders), rules, scale)
+        batches = Batches(context, (buffer, media), (books, room, self._orders))
+        self.visitors = Drives(context, (visits, media, self, self._orders, batches), rules, scale)
         self.roster = Roster(
             context, (queues, media), (books, room, turns, routes, shares, balance)
         )

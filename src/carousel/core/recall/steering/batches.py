@@ -1,0 +1,140 @@
+"""Opens and orders a sweep's next files together, while only tasks with one input read them.
+
+The rules for room are asked once for each kind of file, as if the whole batch had room already.
+Whatever a batch leaves is decided file by file. See journal/sweeps-in-batches.md.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from carousel.core.buffer.copies import Buffer
+from carousel.core.context import Context
+from carousel.core.plan.demand import Ints, run_starts
+from carousel.core.recall.media import Media
+from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.needs import Need
+from carousel.core.recall.steering.orders import Orders
+from carousel.core.recall.steering.reading import Turn
+from carousel.core.recall.steering.room import Room, Welcome
+from carousel.core.recall.visits import Visit
+from carousel.protocol.tape import Read
+
+LEAST_FILES = 4  # for fewer, the arrays cost more than they save
+PAUSE_ROWS = 64  # that are decided file by file after a try that found no batch
+
+
+@dataclass(frozen=True, slots=True)
+class _Kind:
+    """Files that have the same readers, and that open the tasks of the same campaign."""
+
+    opener: Need
+    owners: list[Need]
+    size_bytes: int
+    task: int  # of the opener, for the largest file
+    first: int  # the first file's place in the batch
+
+
+class Batches:
+    def __init__(
+        self, context: Context, parts: tuple[Buffer, Media], rules: tuple[Books, Room, Orders]
+    ) -> None:
+        self._files = context.catalog.files
+        (self._buffer, self._media), (self._books, self._room, self._orders) = parts, rules
+
+    def order(self, turn: Turn, visit: Visit, reads: list[Read]) -> bool:
+        """Add the sweep's next reads to `reads`, and return whether there were any."""
+        if not turn.rows or turn.owner.linked or turn.cursor < turn.batch_from:
+            return False
+        if turn.window is not None or turn.skipped or self._books.hubs.get(turn.cartridge):
+            return False
+        count = len(reads)
+        if len(rows := self._next_rows(turn, visit)) >= LEAST_FILES:
+            self._order(turn, rows, visit, reads)
+        if len(reads) < count + LEAST_FILES:
+            turn.batch_from = turn.cursor + PAUSE_ROWS
+        return len(reads) > count
+
+    def _next_rows(self, turn: Turn, visit: Visit) -> Ints:
+        """Return the row that would open each next file, up to any that needs a closer look."""
+        assert turn.rows
+        size, first = self._files.size, turn.cursor
+        most_files, most_bytes = self._orders.wanted(visit)
+        most_bytes = min(most_bytes, self._room.room_for(turn.owner) / 2)
+        if first + LEAST_FILES > len(turn.rows[1]):
+            return np.zeros(0, np.int64)
+        most_files = min(most_files, int(2 * most_bytes / (size.item(turn.rows[1][first]) + 1)))
+        if most_files < 2 * LEAST_FILES:
+            return np.zeros(0, np.int64)
+        end = first + most_files * (len(turn.campaigns) - 1)
+        files, numbers, tasks = (column[first:end] for column in turn.rows[1:])
+        opens, is_plain = np.zeros(len(files), np.bool_), numbers > 0
+        for number in np.flatnonzero(np.bincount(numbers)).tolist():
+            need, its = turn.campaigns[number], numbers == number
+            if need and need.is_live and turn.welcome.get(need, True) | (need is turn.owner):
+                opens[its] = need.queue.campaign.state[tasks[its]] == 0
+                if need.linked or not (need is turn.owner or need in turn.welcome):
+                    is_plain[its] = False
+        rows = np.flatnonzero(opens & ~self._buffer.counted[files] | (numbers == 0))
+        rows = rows[run_starts(files[rows])][:most_files]
+        files = files[rows]
+        is_plain = is_plain[rows] & (self._media.cartridges(files) == turn.cartridge)
+        is_plain &= size[files].cumsum() - size[files] < most_bytes
+        is_plain &= self._files.claims[files] > 0
+        if owed := self._books.owed_on:
+            is_plain &= [file not in owed for file in files.tolist()]
+        return first + rows[: len(rows) if is_plain.all() else is_plain.argmin()]
+
+    def _order(self, turn: Turn, rows: Ints, visit: Visit, reads: list[Read]) -> None:
+        assert turn.rows
+        starts, files, numbers, tasks = (column[rows] for column in turn.rows)
+        sets, owners = self._books.single_owners(files)
+        if len(sets) < LEAST_FILES:
+            return
+        keys, sizes = sets * len(turn.campaigns) + numbers[: len(sets)], self._files.size[files]
+        kinds = list[_Kind]()
+        for key in dict.fromkeys(keys.tolist()):
+            its = np.flatnonzero(keys == key)
+            opener = turn.campaigns[key % len(turn.campaigns)]
+            task = tasks[its[sizes[its].argmax()]]
+            assert opener
+            readers = owners[key // len(turn.campaigns)]
+            kinds.append(_Kind(opener, readers, int(sizes[its].sum()), int(task), its.item(0)))
+        if not self._may_open(turn, kinds):
+            return
+        books, room, sponsor, done = self._books, self._room, turn.owner, 0
+        file_list, owner_lists = files.tolist(), [owners[it] for it in sets.tolist()]
+        for kind, end in zip(kinds, [*(it.first for it in kinds[1:]), len(sets)], strict=True):
+            # The first of a kind is opened like any task, which tells all the other rules.
+            room.open(kind.opener, tasks.item(done), sponsor, as_guest=sponsor.is_request)
+            count = self._orders.order_all(visit, file_list[done:end], owner_lists[done:end], reads)
+            room.free_bytes -= int(sizes[done + 1 : done + count].sum())
+            if (done := done + count) < end:
+                break
+        for file, readers in zip(file_list[:done], owner_lists, strict=False):
+            is_own = sponsor in readers
+            sponsor.density += (is_own - sponsor.density) / 100
+            if is_own and sponsor.is_request:
+                books.lend(file, sponsor.party)
+        if done:
+            turn.start, turn.blocked, turn.is_through = starts.item(done - 1), False, False
+            turn.cursor = rows.item(done - 1) + 1
+            while turn.cursor < len(turn.rows[1]) and turn.rows[1][turn.cursor] == files[done - 1]:
+                turn.cursor += 1
+
+    def _may_open(self, turn: Turn, kinds: list[_Kind]) -> bool:
+        """Return whether a file of each kind could be opened even after all of these."""
+        room, welcome = self._room, Welcome(turn.welcome)
+        welcome.spills = turn.welcome.spills
+        before = room.free_bytes, {it: it.unready_bytes for kind in kinds for it in kind.owners}
+        for kind in kinds:
+            room.free_bytes -= kind.size_bytes
+            for need in kind.owners:
+                need.unready_bytes += kind.size_bytes
+        may_open = not any(room.refusal(kind.opener, kind.task, welcome) for kind in kinds)
+        room.free_bytes = before[0]
+        for need, unready_bytes in before[1].items():
+            need.unready_bytes = unready_bytes
+        if may_open:
+            turn.welcome.update(welcome)
+        return may_open

@@ -1,0 +1,42 @@
+"""A sweep that orders its files in batches decides as one that goes file by file."""
+
+import math
+from collections import Counter
+
+import pytest
+
+from carousel.core.recall.steering import batches
+from carousel.core.recall.steering.room import Room
+from tests.support.scheduler import Site, each, groups, tidy
+
+FILES, PER_CARTRIDGE = 1_600, 400
+SHARERS = {
+    "healthy": (each(file for file in range(FILES) if file // 50 % 3), {}),
+    "workerless": (each(range(200, FILES)), {"pools": ["other"]}),
+    "linked": (groups(range(300, 700), 2), {}),
+    "request": (each(range(500, 700)), {"priority": 1}),
+}
+
+
+def play(monkeypatch, sharer, least_files):
+    """Return the files in the order read, the end, and how often the rules for room were asked."""
+    asked, refusal = Counter(), Room.refusal
+    with monkeypatch.context() as patch:
+        patch.setattr(batches, "LEAST_FILES", least_files)
+        patch.setattr(Room, "refusal", lambda *all: asked.update([0]) or refusal(*all))
+        site = Site(tidy(FILES, PER_CARTRIDGE), (500, 500), pools={"grid": (1, 9), "other": (1, 9)})
+        site.set_pool("other", up=False)
+        site.submit("reco", each(range(FILES)))
+        site.submit(sharer, SHARERS[sharer][0], **SHARERS[sharer][1])
+        site.wait(6_000)
+        site.set_pool("other", up=True)
+        site.finish()
+    return site.read_order, site.ends, asked.total()
+
+
+@pytest.mark.parametrize("sharer", SHARERS)
+def test_batches_change_no_read_and_ask_for_room_less_often(monkeypatch, sharer):
+    *one_by_one, asked_for_each = play(monkeypatch, sharer, math.inf)
+    *batched, asked = play(monkeypatch, sharer, batches.LEAST_FILES)
+    assert batched == one_by_one
+    assert asked < asked_for_each - FILES / 2
