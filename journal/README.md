@@ -252,3 +252,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [blocks](blocks.md) | Whoever blocks a campaign says so |
 | [review-of-tests-with-the-steering](review-of-tests-with-the-steering.md) | Review of the tests that changed with the steering |
 | [second-reading-of-the-data-path](second-reading-of-the-data-path.md) | A second reading of the data path |
+| [sweeps-in-batches](sweeps-in-batches.md) | Sweeps in batches |

@@ -23,6 +23,8 @@ from carousel.protocol.tape import Read
 LEAST_FILES = 4  # for fewer, the arrays cost more than they save
 PAUSE_ROWS = 64  # that are decided file by file after a try that found no batch
 
+_Table = tuple[Ints, Ints, Ints, Ints]  # see `Turn.rows`
+
 
 @dataclass(frozen=True, slots=True)
 class _Kind:
@@ -49,25 +51,24 @@ class Batches:
         if turn.window is not None or turn.skipped or self._books.hubs.get(turn.cartridge):
             return False
         count = len(reads)
-        if len(rows := self._next_rows(turn, visit)) >= LEAST_FILES:
-            self._order(turn, rows, visit, reads)
+        if len(rows := self._next_rows(turn, turn.rows, visit)) >= LEAST_FILES:
+            self._order(turn, turn.rows, rows, visit, reads)
         if len(reads) < count + LEAST_FILES:
             turn.batch_from = turn.cursor + PAUSE_ROWS
         return len(reads) > count
 
-    def _next_rows(self, turn: Turn, visit: Visit) -> Ints:
+    def _next_rows(self, turn: Turn, table: _Table, visit: Visit) -> Ints:
         """Return the row that would open each next file, up to any that needs a closer look."""
-        assert turn.rows
         size, first = self._files.size, turn.cursor
         most_files, most_bytes = self._orders.wanted(visit)
         most_bytes = min(most_bytes, self._room.room_for(turn.owner) / 2)
-        if first + LEAST_FILES > len(turn.rows[1]):
+        if first + LEAST_FILES > len(table[1]):
             return np.zeros(0, np.int64)
-        most_files = min(most_files, int(2 * most_bytes / (size.item(turn.rows[1][first]) + 1)))
+        most_files = min(most_files, int(2 * most_bytes / (size.item(table[1][first]) + 1)))
         if most_files < 2 * LEAST_FILES:
             return np.zeros(0, np.int64)
         end = first + most_files * (len(turn.campaigns) - 1)
-        files, numbers, tasks = (column[first:end] for column in turn.rows[1:])
+        files, numbers, tasks = (column[first:end] for column in table[1:])
         opens, is_plain = np.zeros(len(files), np.bool_), numbers > 0
         for number in np.flatnonzero(np.bincount(numbers)).tolist():
             need, its = turn.campaigns[number], numbers == number
@@ -85,9 +86,10 @@ class Batches:
             is_plain &= [file not in owed for file in files.tolist()]
         return first + rows[: len(rows) if is_plain.all() else is_plain.argmin()]
 
-    def _order(self, turn: Turn, rows: Ints, visit: Visit, reads: list[Read]) -> None:
-        assert turn.rows
-        starts, files, numbers, tasks = (column[rows] for column in turn.rows)
+    def _order(
+        self, turn: Turn, table: _Table, rows: Ints, visit: Visit, reads: list[Read]
+    ) -> None:
+        starts, files, numbers, tasks = (column[rows] for column in table)
         sets, owners = self._books.single_owners(files)
         if len(sets) < LEAST_FILES:
             return
@@ -95,9 +97,8 @@ class Batches:
         kinds = list[_Kind]()
         for key in dict.fromkeys(keys.tolist()):
             its = np.flatnonzero(keys == key)
-            opener = turn.campaigns[key % len(turn.campaigns)]
+            opener = turn.campaigns[key % len(turn.campaigns)] or turn.owner
             task = tasks[its[sizes[its].argmax()]]
-            assert opener
             readers = owners[key // len(turn.campaigns)]
             kinds.append(_Kind(opener, readers, int(sizes[its].sum()), int(task), its.item(0)))
         if not self._may_open(turn, kinds):
@@ -119,7 +120,7 @@ class Batches:
         if done:
             turn.start, turn.blocked, turn.is_through = starts.item(done - 1), False, False
             turn.cursor = rows.item(done - 1) + 1
-            while turn.cursor < len(turn.rows[1]) and turn.rows[1][turn.cursor] == files[done - 1]:
+            while turn.cursor < len(table[1]) and table[1][turn.cursor] == files[done - 1]:
                 turn.cursor += 1
 
     def _may_open(self, turn: Turn, kinds: list[_Kind]) -> bool:
