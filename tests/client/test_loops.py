@@ -19,7 +19,7 @@ def site(tmp_path, monkeypatch):
 
     async def hooks(client):
         client._transport.has_answered = True
-        return threading.current_thread(), client._role
+        return threading.current_thread(), client.role
 
     monkeypatch.setattr(AsyncClient, "_get", lambda client, *_: hooks(client))
     monkeypatch.setattr(loops, "KEPT_S", 600)

@@ -74,9 +74,9 @@ class Bars:
         self._obstacles.pop("", None)
         for campaign in news:
             self.show(campaign.name, campaign.committed, campaign.tasks, _note(campaign))
-            self._tell_if_lasting(campaign)
+            self.tell_if_lasting(campaign)
 
-    def _tell_if_lasting(self, campaign: CampaignStatus) -> None:
+    def tell_if_lasting(self, campaign: CampaignStatus) -> None:
         limit, due = self._obstacles.get(campaign.name, ("", math.inf))
         now = campaign.why.limit if views.needs_explaining(campaign) else ""
         if now != limit:

@@ -57,6 +57,20 @@ class Fetched(msgspec.Struct, kw_only=True):
     removed: int = 0  # such files that `overwrite` took away
 
 
+class Downloaded(msgspec.Struct, kw_only=True):
+    """How far a `get` has come."""
+
+    files: int = 0  # these two count all that were asked for
+    bytes: int = 0
+    done: int = 0
+    done_bytes: int = 0
+    already_there: int = 0  # of the done: found with the right checksum, and not recalled
+    failed: int = 0
+    problems: list[str] = []  # of the first few that failed
+    requests: list[str] = []  # the campaigns that it has submitted: one, unless it was cut off
+    request: CampaignStatus | None = None  # the latest news of the last
+
+
 def ending(campaign: CampaignStatus) -> Ending | None:
     """None while the campaign can still get further without its owner."""
     return campaign.ending

@@ -24,13 +24,15 @@ if TYPE_CHECKING:
 P = ParamSpec("P")
 T = TypeVar("T")
 
+TIDY_S = 15  # for an interrupted `get` to cancel its request
+
 
 def _blocking(
-    call: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+    call: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]], tidy_s: float = 0
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(call)
     def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        return client._run(call(client._client, *args, **kwargs))
+        return client._run(call(client._client, *args, **kwargs), tidy_s)
 
     return method
 
@@ -95,9 +97,9 @@ class Client:
                 "process: make another Client there"
             )
 
-    def _run(self, call: Coroutine[Any, Any, T]) -> T:
+    def _run(self, call: Coroutine[Any, Any, T], tidy_s: float = 0) -> T:
         self._require_callable(call)
-        return self._loop.run(call)
+        return self._loop.run(call, tidy_s)
 
     def status(self, query: CampaignQuery | None = None) -> Status:
         """Return the site's figures with one page of campaigns, or without a query with all.
@@ -171,6 +173,8 @@ class Client:
     retire_files = _blocking(AsyncClient.retire_files)
     inventory = _blocking(AsyncClient.inventory)
     save_inventory = _blocking(AsyncClient.save_inventory)
+    ls = _blocking(AsyncClient.ls)
+    get = _blocking(AsyncClient.get, TIDY_S)
     outdated = _blocking(AsyncClient.outdated)
     submit = _blocking(AsyncClient.submit)
     submit_together = _blocking(AsyncClient.submit_together)

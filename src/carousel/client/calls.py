@@ -23,7 +23,7 @@ import aiohttp
 import msgspec
 
 from carousel import files, waits
-from carousel.client import answers, reasons, sending, tokens
+from carousel.client import answers, listing, reasons, sending, tokens
 from carousel.client.forks import uses_polars
 from carousel.client.reach import Reach
 from carousel.client.transport import Transport, copies
@@ -100,8 +100,8 @@ class AsyncClient:
     def __init__(self, site: Site | Path | str, patience_s: float = PATIENCE_S) -> None:
         self.site = site if isinstance(site, Site) else Site(Path(site))
         held = [it for it in self.CREDENTIALS if security.token_path(self.site, it).exists()]
-        self._role: security.Credential = held[0] if held else "viewer"
-        self._transport = Transport(self.site, self._role, patience_s)
+        self.role: security.Credential = held[0] if held else "viewer"
+        self._transport = Transport(self.site, self.role, patience_s)
         self._reach = Reach(self._transport.answers)
 
     async def __aenter__(self) -> Self:
@@ -155,7 +155,7 @@ class AsyncClient:
         members = (await self.status(NO_CAMPAIGNS)).coordinators
         leader = self.site.coordinator(next(m.name for m in members if m.role == "leader"))
         url = f"{self.site.url(leader)}/"
-        named = self._role == "personal"
+        named = self.role == "personal"
         return url if named else f"{url}#token={security.token(self.site, 'viewer')}"
 
     async def campaign(self, name: str) -> CampaignStatus:
@@ -220,9 +220,9 @@ class AsyncClient:
         if answer.kept:
             from carousel.client import kept_logs
 
-            if self._role == "viewer":
+            if self.role == "viewer":
                 raise Forbidden("a kept log is part of an output, which the viewer may not read")
-            answer.log.text = await kept_logs.read(self.site, self._role, answer.kept)
+            answer.log.text = await kept_logs.read(self.site, self.role, answer.kept)
         return answer.log
 
     async def issue_token(
@@ -286,7 +286,7 @@ class AsyncClient:
         from carousel.client import exports, scanning
         from carousel.tape import scan
 
-        if self._role == "viewer" and security.token_path(self.site, "node").exists():
+        if self.role == "viewer" and security.token_path(self.site, "node").exists():
             async with _NodeClient(self.site, self._transport.patience_s) as node:
                 return await node.scan_inventory(url, dataset, to, progress, second_copies)
 
@@ -341,6 +341,27 @@ class AsyncClient:
         exports.require_known_format(path := Path(path), exports.LIST_FORMATS)
         async with self._downloaded(_inventory_path(query)) as rows:
             return await asyncio.to_thread(exports.write_inventory, rows, path)
+
+    async def ls(self, path: str = "/", where: bool = True) -> list[listing.Entry]:
+        """List what is directly in a folder, or else the files that a name or a pattern matches."""
+        return await listing.ls(self, path, where)
+
+    async def get(
+        self,
+        patterns: Iterable[str],
+        folder: Path | str,
+        overwrite: bool = False,
+        watch: Callable[[answers.Downloaded], object] = lambda _: None,
+        priority: int = 0,
+    ) -> answers.Downloaded:
+        """Recall files, folders or patterns as one request, each to its whole path in `folder`.
+
+        A repeat gets only what is missing. One bad file does not stop the rest: see `failed`.
+        """
+        from carousel.client.downloads import Download
+
+        entries = await listing.find(self, [patterns] if isinstance(patterns, str) else patterns)
+        return await Download(self, Path(folder), overwrite).get(entries, watch, priority)
 
     async def outdated(self, campaign: str) -> "pa.Table":
         """`task` and `file`, for each output that was made before an input's entry changed."""
@@ -571,7 +592,7 @@ class AsyncClient:
         part = partial(_manifest_path, campaign, layout.needs_inputs)
         if unreplaced:
             async with self._downloaded(part("unreplaced")) as manifest:
-                return await fetch.run(self.site, self._role, status.storage, manifest, None, watch)
+                return await fetch.run(self.site, self.role, status.storage, manifest, None, watch)
         roots = partial(_manifest_path, root or campaign, layout.needs_inputs)
         async with (
             self._downloaded(part("committed")) as manifest,
@@ -579,7 +600,7 @@ class AsyncClient:
             self._downloaded(roots("committed")) if root else nullcontext(manifest) as valid,
         ):
             stale = valid, root or campaign, superseded
-            return await fetch.run(self.site, self._role, status.storage, manifest, stale, watch)
+            return await fetch.run(self.site, self.role, status.storage, manifest, stale, watch)
 
     async def link(
         self, campaign: str, folder: Path | str, path: str = DEFAULT_PATH

@@ -268,7 +268,7 @@ class Fetch:
         if file.stamp:
             return
         try:
-            (os.replace if self._overwrite else _move_to_free_name)(draft, Path(file.path))
+            (os.replace if self._overwrite else move_to_free_name)(draft, Path(file.path))
         except FileExistsError:
             if not file.is_there():
                 raise _in_the_way(Path(file.path)) from None
@@ -289,7 +289,7 @@ def _flaw(its: list[_File]) -> Exception | None:
     return None
 
 
-def _move_to_free_name(draft: Path, path: Path) -> None:
+def move_to_free_name(draft: Path, path: Path) -> None:
     """A link never replaces. Where the disk has none, an empty file takes the name first."""
     try:
         os.link(draft, path)

@@ -6,7 +6,6 @@ retries and the choice of one result are those of any task. Only the running of 
 
 import asyncio
 import contextlib
-import secrets
 import socket
 import tempfile
 from collections import deque
@@ -17,10 +16,10 @@ from typing import Any, Self
 
 import msgspec
 
-from carousel import files
 from carousel.client.calls import BREAKER_PATIENCE_S, AsyncClient
+from carousel.client.own_folder import own_folder
 from carousel.client.waiting import has_hope
-from carousel.errors import BadInput, Conflict, Forbidden, Unavailable
+from carousel.errors import BadInput, Forbidden, Unavailable
 from carousel.eventlog import EventLog
 from carousel.net import security
 from carousel.protocol.arity import NEEDED_FIELD
@@ -306,7 +305,9 @@ class Leases:
             raise BadInput(f"{name} runs on workers: only one with `external = true` has leases")
         root = (await self._client.campaign(name)).redoes or name
         async with contextlib.AsyncExitStack() as stack:
-            self._lender = _Lender(stack.enter_context(_own_folder(parent)), self._unless_closed)
+            mode, parent = 0o777 if parent else 0o700, parent or Path(tempfile.gettempdir())
+            folder = stack.enter_context(own_folder(parent.absolute(), "carousel-leases", mode))
+            self._lender = _Lender(folder, self._unless_closed)
             storage = StorageClient(site, "worker")
             stack.push_async_callback(storage.close)
             offer = Offer(f"leases@{socket.gethostname()}", lease_pool(root), at_most)
@@ -368,21 +369,3 @@ class Leases:
             task.cancel()
             await asyncio.gather(task, return_exceptions=True)
         await self._stack.aclose()
-
-
-@contextlib.contextmanager
-def _own_folder(named: Path | None) -> Iterator[Path]:
-    """Make a folder for the leases' files, and remove any that a killed process has left here."""
-    parent = (named or Path(tempfile.gettempdir())).absolute()
-    prefix = f"carousel-leases-{socket.gethostname()}_"
-    for lock in parent.glob(f"{prefix}*/{files.LOCK_FILE}"):
-        with contextlib.suppress(Conflict, OSError), files.locked(lock.parent):
-            remove_tree(str(lock.parent))
-    files.make_folder(parent)
-    (new := parent / secrets.token_hex(6)).mkdir(0o777 if named else 0o700)
-    with files.locked(new):
-        folder = new.rename(parent / (prefix + new.name))
-        try:
-            yield folder
-        finally:
-            remove_tree(str(folder))

@@ -78,9 +78,18 @@ class Loop:
     def may_be_called(self) -> bool:
         return self._thread.is_alive() and threading.current_thread() is not self._thread
 
-    def run(self, call: Coroutine[Any, Any, T]) -> T:
+    def run(self, call: Coroutine[Any, Any, T], tidy_s: float = 0) -> T:
+        """After Ctrl-C, the call is cancelled, and gets up to `tidy_s` to clean up."""
+
+        async def watched() -> T:
+            try:
+                return await call
+            finally:
+                ended.set()
+
         self._calls.add(call)
-        future = asyncio.run_coroutine_threadsafe(call, self._loop)
+        ended = threading.Event()
+        future = asyncio.run_coroutine_threadsafe(watched() if tidy_s else call, self._loop)
         try:
             # Polars has the kernel resume a wait with no end after Ctrl-C, unseen by Python.
             while not future.done():
@@ -89,6 +98,7 @@ class Loop:
         finally:
             if not future.cancel():  # after Ctrl-C
                 self._calls.remove(call)
+            ended.wait(tidy_s)
 
     def leave(self) -> None:
         """Keep it for a moment if clients come in quick succession, and else stop it."""

@@ -13,7 +13,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from carousel.config import Endpoint, Site, closed_endpoint, endpoint_of
-from carousel.coordinator import webhooks
+from carousel.coordinator import downloads, webhooks
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import lacking
@@ -44,6 +44,7 @@ def check_command(request: web.Request, catalog: Catalog, site: Site, command: c
     _check_right(request, catalog, command)
     if not isinstance(command, c.Amend | c.Redo):
         return
+    downloads.check_change(catalog, command)
     campaign = catalog.campaign(command.campaign)
     places = [campaign.destination]
     is_new = isinstance(command, c.Redo)
@@ -169,6 +170,7 @@ def check_submission(
 ) -> None:
     """Where outputs leave the nodes, a step that reads them decides when, and paces its parent."""
     check_group(request, catalog, site, spec)
+    downloads.check_submission(catalog, spec)
     identity = request[http.IDENTITY]
     is_taken = identity.role == "owner" and spec.name in catalog.campaign_ids
     if is_taken and (owner := owner_of(catalog, spec.name)) != identity.person:

@@ -23,6 +23,7 @@ from carousel.coordinator import (
     changes,
     counting,
     detours,
+    downloads,
     holdings,
     inquiries,
     inventory,
@@ -41,7 +42,7 @@ from carousel.errors import BadInput, CarouselError, TooLarge, Unavailable
 from carousel.net import http, hub, search, wire
 from carousel.net.forward import forward
 from carousel.net.relay import Relay
-from carousel.net.security import Access
+from carousel.net.security import Access, Identity
 from carousel.protocol import attachments
 from carousel.protocol.api import (
     DeliveriesQuery,
@@ -84,6 +85,8 @@ class Host(Protocol):
 
     def member(self) -> CoordinatorStatus: ...
 
+    def person(self, request: web.Request, token: str) -> Identity: ...
+
     async def wait_to_lead(self) -> None: ...
 
 
@@ -94,7 +97,7 @@ def roles_for(request: web.Request) -> Collection[Access]:
     if path.startswith(f"{wire.THROUGH}/v1/"):
         path = path.removeprefix(wire.THROUGH)
     if path == wire.PATH:
-        return hub.LINK_ROLES
+        return (*hub.LINK_ROLES, *SUBMITTERS)
     if path.startswith(f"{attachments.PATH}/"):
         return WORKERS
     if path == BACKUP_PATH:
@@ -237,7 +240,13 @@ class Api:
     async def _link(self, request: web.Request) -> web.StreamResponse:
         if wire.WAIT in request.query:
             await self._host.wait_to_lead()
-        leading = self._host.leading
+        leading, identity = self._host.leading, request[http.IDENTITY]
+        if leading and identity.role in SUBMITTERS:
+            named = partial(self._host.person, request, http.token_of(request))
+            link = downloads.ClientLink(
+                leading.catalog, named if identity.person else lambda: identity
+            )
+            return await leading.leader.hub.handle(request, link.screen)
         if leading:
             return await leading.leader.hub.handle(request)
         if request[http.ROLE] == "worker":

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from functools import partial, reduce
 from itertools import chain
 from pathlib import Path
-from typing import get_args
+from typing import NamedTuple, get_args
 
 import numpy as np
 import polars as pl
@@ -21,6 +21,7 @@ from carousel.inputs import inventory, matching, unplaced, values
 from carousel.inputs.archive import Archive, Ids, Spans
 from carousel.inputs.source import Source, shown
 from carousel.protocol.api import Coverage, InventoryQuery
+from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.patterns import fault_in_stars
 
 # Of a file with several readers, the last of these that holds.
@@ -36,6 +37,11 @@ class _Readers:
     coverage: NDArray[np.uint8]  # by task
 
 
+class _Buffered(NamedTuple):
+    on_disk: Ids
+    coming: Ids
+
+
 async def write(leading: LeaderContext, query: InventoryQuery, path: Path) -> None:
     readers = []
     if query.campaign is not None:
@@ -48,8 +54,11 @@ async def write(leading: LeaderContext, query: InventoryQuery, path: Path) -> No
         family = campaign.family if campaign is campaign.root else [campaign]
         readers = [_readers(member) for member in family]
     rows = sum(len(member.tasks.inputs) for member in readers)
+    buffer, staged = leading.engine.scheduler.buffer, np.zeros(0, np.int32)
+    staged = buffer.files() if query.where else staged
+    where = _Buffered(staged[buffer.servable[staged]], staged[~buffer.servable[staged]])
     await leading.leader.confirm()
-    await leading.ask_archive(rows, _write, query, readers, path)
+    await leading.ask_archive(rows, _write, query, readers, where, path)
 
 
 def _readers(campaign: Campaign) -> _Readers:
@@ -64,9 +73,13 @@ def _readers(campaign: Campaign) -> _Readers:
     return _Readers(campaign.longest, coverage)
 
 
-def _write(archive: Archive, query: InventoryQuery, readers: list[_Readers], path: Path) -> None:
+def _write(
+    archive: Archive, query: InventoryQuery, readers: list[_Readers], where: _Buffered, path: Path
+) -> None:
     parts = _files(archive, query, readers)
-    if query.by != "file":
+    if query.by == "entry":
+        parts = _entries(archive, query, where)
+    elif query.by != "file":
         parts = iter([_summed(parts, query)])
     first, left = next(parts), len(archive) if query.limit is None else query.limit
     oldest = pl.CompatLevel.oldest()
@@ -94,6 +107,34 @@ def _files(
             words = pl.Series(COVERAGES).gather(coverage[ids[: files.height]])
             files = files.with_columns(coverage=words)
         yield unplaced.as_listed(files).drop(inventory.ORDERS) if query.by == "file" else files
+
+
+def _entries(archive: Archive, query: InventoryQuery, where: _Buffered) -> Iterator[pl.DataFrame]:
+    """Yield the rows of `client.listing.Entry` in parts, of which there is at least one."""
+    adler32, name = pl.col("adler32"), pl.col("name")
+    rest = name.str.slice(max(query.depth - 1, 0))
+    folder = name.str.head(max(query.depth - 1, 0)) + rest.str.extract("^(/*[^/]+/)")
+    sums, listed = pl.col("size", "files", "on_disk", "coming").sum(), []
+    for ids in chain([np.zeros(0, np.int32)], archive.parts(_chosen(archive, query))):
+        ids = ids[archive.is_listed(ids)]
+        part = unplaced.as_listed(archive.take(ids, inventory.WITH_ORDERS.names)).select(
+            "size",
+            "position",
+            pl.when(adler32 != NO_CHECKSUM).then(adler32),
+            pl.when(~unplaced.in_tranche("cartridge")).then("cartridge"),
+            name="file",
+            files=pl.lit(1, pl.Int64),
+            **{key: np.isin(ids, its).astype(np.int64) for key, its in where._asdict().items()},
+        )
+        if not query.depth:
+            yield part
+            continue
+        part = part.with_columns(folder=folder)
+        listed.append(part.filter(pl.col("folder").is_null()).drop("folder"))
+        listed.append(part.drop_nulls("folder").group_by(name="folder").agg(sums))
+    if query.depth:
+        facts = pl.col("position", "adler32", "cartridge").first()
+        yield pl.concat(listed, how="diagonal").group_by("name").agg(sums, facts).sort("name")
 
 
 def _chosen(archive: Archive, query: InventoryQuery) -> Spans:

@@ -20,7 +20,16 @@ from carousel import files
 from carousel.config import Site
 from carousel.consensus.interface import BACKUP_PATH, Lost, Term
 from carousel.consensus.open import open_log
-from carousel.coordinator import api, calls, growth, memory, samples, scratch, superseding
+from carousel.coordinator import (
+    api,
+    calls,
+    downloads,
+    growth,
+    memory,
+    samples,
+    scratch,
+    superseding,
+)
 from carousel.coordinator.archive import ArchiveStore
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import Leader
@@ -199,6 +208,7 @@ class Coordinator:
                 self._tell_addresses(leader),
                 self.watch.record_history(leader),
                 growth.follow(self.leading),
+                downloads.cancel_unattended(self.leading),
                 self.watch.survey_crowd(leader),
             )
             sequels = superseding.finish_redos(self.leading), samples.cancel_failed(self.leading)

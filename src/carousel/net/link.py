@@ -14,11 +14,12 @@ from pathlib import Path
 import aiohttp
 
 from carousel import waits
-from carousel.config import Role, Site
+from carousel.config import Site
 from carousel.errors import CarouselError
 from carousel.net import dialling, epoch, fair_clock, http, wire
 from carousel.net.dialling import Socket
 from carousel.net.search import Search, jittered, take_up_addresses
+from carousel.net.security import Credential
 from carousel.net.worker_route import Owner, WorkerRoute
 from carousel.protocol.base import Message
 from carousel.protocol.relay import Coordinators
@@ -43,7 +44,7 @@ class LeaderLink:
     def __init__(
         self,
         site: Site,
-        role: Role,
+        role: Credential,
         hello: Callable[[], Message],
         receive: Callable[[Message], None],
         epoch_file: Path | None = None,

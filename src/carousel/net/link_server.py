@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import logging
 from abc import ABC, abstractmethod
+from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -21,6 +22,8 @@ log = logging.getLogger(__name__)
 
 MAX_PEERS = 20_000
 
+Screen = Callable[[list[Message]], list[Message]]
+
 new_peer = itertools.count(1).__next__  # shared by all hubs, so that no later term reuses a number
 
 
@@ -31,6 +34,7 @@ class Connection:
     role: Role
     decoder: msgspec.msgpack.Decoder[list[Message]]
     detoured: bool  # it comes through a follower
+    screen: Screen | None
     silent_ticks: int = 0
 
 
@@ -45,8 +49,13 @@ class LinkServer(ABC):
         self._closed = False
         self._coordinators: Coordinators | None = None
 
-    async def handle(self, request: web.Request) -> web.StreamResponse:
-        """Carry a link. A plain GET is a node's probe, and gets just the Welcome."""
+    async def handle(
+        self, request: web.Request, screen: Screen | None = None
+    ) -> web.StreamResponse:
+        """Carry a link. A plain GET is a node's probe, and gets just the Welcome.
+
+        With a `screen`, the caller counts as a worker in the messages that the screen lets pass.
+        """
         if self._closed:
             raise Unavailable("this coordinator takes no links at the moment")
         if len(self._connections) >= MAX_PEERS:
@@ -57,8 +66,9 @@ class LinkServer(ABC):
         self._ticker = self._ticker or asyncio.create_task(self._tick())
         peer, outbox = new_peer(), wire.Outbox(socket)
         detoured = wire.THROUGH_HEADER in request.headers
+        role = "worker" if screen else request[http.ROLE]
         self._connections[peer] = connection = Connection(
-            request.transport, outbox, request[http.ROLE], self._first_decoder, detoured
+            request.transport, outbox, role, self._first_decoder, detoured, screen
         )
         try:
             if self._coordinators:
@@ -157,7 +167,7 @@ class LinkServer(ABC):
                 messages = connection.decoder.decode(frame.data)
             except (msgspec.DecodeError, UnicodeDecodeError, TypeError) as error:
                 raise BadInput(f"not a message that this peer may send: {error}") from None
-            self._heard(peer, connection, messages)
+            self._heard(peer, connection, (connection.screen or list)(messages))
 
     async def _tick(self) -> None:
         ticks = fair_clock.Ticks(wire.TICK_S)

@@ -85,7 +85,7 @@ def for_storage(role: Credential) -> Credential:
 
 
 def fetch_token(token_digest: str) -> str:
-    """It only reads outputs. Whoever has the digest, as storage nodes do, can tell it."""
+    """It only reads. Whoever has the digest, as storage nodes do, can tell it."""
     return PERSONAL_PREFIX + digest(f"fetch:{token_digest}")
 
 

@@ -64,13 +64,17 @@ class Scanned(InventoryOutcome, kw_only=True):
 class InventoryQuery(Strict, frozen=True, kw_only=True):
     """A file must match one pattern of each list that is given."""
 
-    by: Literal["dataset", "cartridge", "file"] = "dataset"
+    by: Literal["dataset", "cartridge", "file", "entry"] = "dataset"
     datasets: list[str] = []
     files: list[str] = []
     cartridges: list[str] = []
     campaign: str | None = None  # adds each file's Coverage, or their counts
     uncovered: bool = False  # only those that are `absent` or `given_up`
     retired: bool = False
+    # These two go with "entry". Names are summed by their text up to the first slash that comes
+    # after this many characters, and `where` counts the files that are in the buffer or coming.
+    depth: Annotated[int, Meta(ge=0, le=2**16)] = 0
+    where: bool = False
     limit: Annotated[int, Meta(ge=1, le=MAX_ROWS)] | None = None
 
 

@@ -8,6 +8,7 @@ from msgspec import Meta
 
 MAX_INPUTS_PER_TASK = 1_000
 EXTERNAL = "{external}"  # the whole command of a campaign with `external = true`
+DOWNLOAD = "{get}"  # likewise, of one that `carousel get` has submitted
 MAY_FAIL = ("grep:1", "diff:1", "cmp:1")  # their status 1 is an answer
 
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
@@ -33,7 +34,11 @@ Argv = Annotated[list[str], Meta(min_length=1, max_length=1_000)]
 
 
 def is_external(command: Sequence[str]) -> bool:
-    return len(command) == 1 and command[0] == EXTERNAL
+    return len(command) == 1 and command[0] in (EXTERNAL, DOWNLOAD)
+
+
+def is_download(command: Sequence[str]) -> bool:
+    return len(command) == 1 and command[0] == DOWNLOAD
 
 
 class Strict(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

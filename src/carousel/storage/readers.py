@@ -1,4 +1,4 @@
-"""Who may read outputs: the operator, and the holders of the named tokens that are valid.
+"""Who may read outputs and staged files: the operator, and the holders of valid named tokens.
 
 They show a stand-in for their token, which is good for nothing else.
 """
@@ -33,7 +33,7 @@ class Readers:
         self._lapse_at = min(self._lapse_at, time.monotonic() + LAPSE_S)
 
     def identify(self, token: str) -> Identity:
-        """On a storage node, reading outputs is all that an operator may do."""
+        """On a storage node, reading is all that an operator may do."""
         digest = security.digest(token)
         if digest in _stand_ins(self._roles.digests("operator")):
             return Identity("operator")

@@ -18,7 +18,7 @@ _READ_ALL = (wire.GetCopy, wire.FindCopy, wire.CheckCopy, *_READ_OUTPUTS)
 MAY_ASK: dict[Role, tuple[type, ...]] = {
     "node": (wire.PutCopy, wire.PullCopy, wire.DropPull, wire.PutTrust, *_READ_ALL),
     "worker": (wire.PutOutput, wire.HoldRoom, *_READ_ALL),
-    "operator": _READ_OUTPUTS,
+    "operator": (wire.GetCopy, wire.GetCopies, wire.CheckCopy, *_READ_OUTPUTS),
 }
 MAY_ASK["worker"] += wire.GetCopies, wire.PutOutputs
 _ALL_MAY_ASK = (wire.Probe, wire.IsBusy, wire.Lap, wire.Ping)

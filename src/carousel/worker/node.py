@@ -25,6 +25,7 @@ from carousel.config import Site
 from carousel.errors import CarouselError, TooLarge
 from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
+from carousel.net.security import Credential
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Directory, OutputKey
 from carousel.protocol.worker import (
@@ -106,6 +107,7 @@ class Worker:
         storage: StorageClient,
         events: EventLog,
         overlaps: Callable[[Job], bool] = lambda _: False,
+        role: Credential = "worker",
     ) -> None:
         self.offer = offer
         self.draining = False
@@ -114,7 +116,7 @@ class Worker:
         self._runner, self._storage, self._events = runner, storage, events
         self._id = f"{offer.host}-{secrets.token_hex(6)}"
         self._is_new = True
-        self._link = LeaderLink(site, "worker", self._hello, self._receive)
+        self._link = LeaderLink(site, role, self._hello, self._receive)
         self._payloads: dict[tuple[int, int], Payload] = {}
         self._waiting: OrderedDict[int, Job] = OrderedDict()
         self._running: dict[int, _Running] = {}  # all that have begun

@@ -28,7 +28,7 @@ from carousel.core.catalog.steps import Column, FormedTasks, Ints
 from carousel.core.catalog.usual import Usual
 from carousel.locality import prefetch
 from carousel.protocol.braces import Scope
-from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent
+from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent, is_download
 from carousel.protocol.location import manifest_folder, place_of
 from carousel.protocol.storage import ROW_BYTES
 
@@ -238,6 +238,11 @@ class Campaign:
             both = (self.flags & int(TaskFlag.DELIVERED)) * valid
             self._delivered_and_valid = int(np.count_nonzero(both))
         return self._delivered_and_valid
+
+    @property
+    def is_download(self) -> bool:
+        """Whether it is a request of `carousel get`, whose tasks commit with no output."""
+        return is_download(self.spec.command)
 
     @property
     def is_sample(self) -> bool:

@@ -24,6 +24,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch, extended
 from carousel.core.catalog.campaign import (
     LAST_CLAIMING,
+    NO_NODE,
     PAGE_SHIFT,
     Campaign,
     Facts,
@@ -563,15 +564,20 @@ class Catalog:
                 opened -= 1
             states[task] = COMMITTED
             attempts[task] = result.attempt
-            first, second = result.receipts
-            holders[task + task] = node_ids[first.node]
-            holders[task + task + 1] = node_ids[second.node]
+            if result.receipts:
+                first, second = result.receipts
+                holders[task + task] = node_ids[first.node]
+                holders[task + task + 1] = node_ids[second.node]
             seconds += result.seconds
             if result.peak_kib:
                 facts.committed_cpu_ms += result.cpu_ms or 0
                 if result.peak_kib > facts.peak_kib:
                     facts.peak_kib = result.peak_kib
             output_bytes += result.size
+        if campaign.is_download:  # so nothing looks for its outputs
+            campaign.holders[tasks] = NO_NODE
+            campaign.flags[tasks] |= np.uint8(TaskFlag.DROPPED | TaskFlag.DELETED)
+            facts.deleted += len(tasks)
         campaign.changed_pages.update([task >> PAGE_SHIFT for task in tasks])
         for file in inputs:
             input_bytes += sizes[file]

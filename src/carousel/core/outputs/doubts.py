@@ -84,7 +84,7 @@ class Doubts:
             ids, scores = self._context.catalog.node_ids, self._scores
             for result in record.results:
                 key = result.campaign, result.task // PAGE_TASKS
-                if key in self._counts:
+                if key in self._counts and result.receipts:
                     first, second = result.receipts
                     score = scores[ids[first.node]] + scores[ids[second.node]]
                     self._counts[key] += score >= _LEAST_IN_DOUBT

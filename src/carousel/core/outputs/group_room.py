@@ -194,7 +194,9 @@ class GroupRoom:
         whose own outputs wait may do so only if those are of no use without more.
         """
         root, groups = campaign.root, self._catalog.site.groups.by_name
-        if not groups or (quota := self.quota(name := self._catalog.group_of(root))) == math.inf:
+        if not groups or root.is_download:
+            return math.inf
+        if (quota := self.quota(name := self._catalog.group_of(root))) == math.inf:
             return math.inf
         self._count()
         left_bytes = quota - self._by_group[name] - self.passing[name]

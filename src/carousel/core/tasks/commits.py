@@ -114,7 +114,7 @@ class Judge:
                     again = won.get(task, _winner(campaign, task)) == attempt
                     (verdicts.accepted if again else verdicts.refused).append(attempt)
                     dismissed.append(result)
-                elif campaign.facts.settled and _stored_twice(result, holders):
+                elif campaign.facts.settled and _is_stored(campaign, result, holders):
                     won[task] = attempt
                     record.results.append(result)
                     record.hosts.append(host)
@@ -183,8 +183,13 @@ def _winner(campaign: Campaign, task: int) -> int | None:
     return campaign.attempt_at[task] if campaign.state_at[task] >= COMMITTED else None
 
 
-def _stored_twice(result: Result, holders: dict[str, LiveNode]) -> bool:
-    """Say whether the present runs of two nodes, in two failure domains, have vouched for it."""
+def _is_stored(campaign: Campaign, result: Result, holders: dict[str, LiveNode]) -> bool:
+    """Say whether the present runs of two nodes, in two failure domains, have vouched for it. A
+    download's result must have no output at all.
+    """
+    if campaign.is_download:
+        is_empty = not (result.receipts or result.files or result.size)
+        return is_empty and len(result.sha256) == SHA256_BYTES
     if len(result.receipts) != 2 or len(result.sha256) != SHA256_BYTES:
         return False
     first, second = result.receipts

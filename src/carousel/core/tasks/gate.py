@@ -50,7 +50,7 @@ class Gate:
         limits[StartLimit.GROUP] = self.group_allowance(queue)
         if not queue.campaign.may_run:
             limits[StartLimit.PHASE] = 0
-        if not (self._has_nodes or queue.frees_room):
+        if not (self._has_nodes or queue.frees_room or queue.campaign.is_download):
             limits[StartLimit.NODES] = 0
         if queue.max_running < ANY:
             limits[StartLimit.MAX_RUNNING] = queue.max_running - queue.load
@@ -64,6 +64,8 @@ class Gate:
 
     def group_allowance(self, queue: TaskQueue) -> int:
         """Return for how many more of the campaign's outputs its group has room."""
+        if queue.campaign.is_download:
+            return ANY
         group = queue.parties[0]
         if (name := str(group[0])) not in self._rooms:
             self._rooms[name] = self._room_of(name)

@@ -51,7 +51,8 @@ class Workforce:
         self._by_name: dict[str, Worker] = {}
         self._by_peer: dict[Peer, Worker] = {}
         # The campaigns of which an earlier leader may have started attempts.
-        self._inherited = {it.id for it in context.catalog.unfinished.values() if it.facts.spans}
+        unfinished = context.catalog.unfinished.values()
+        self._inherited = {it.id for it in unfinished if it.facts.spans and not it.is_download}
         campaigns = context.catalog.campaigns
         self._inherited_a_limit = any(campaigns[it].spec.max_running for it in self._inherited)
 

@@ -1,0 +1,266 @@
+"""Recalls files of the inventory into a folder, with no worker: `carousel get`.
+
+The client submits a request, and is that request's only worker. So order, shares, the cap and
+failovers are those of any campaign. journal/downloads.md has the design.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import os
+import secrets
+import socket
+import stat
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import polars as pl
+
+from carousel import files, streams, units
+from carousel.client.answers import Downloaded
+from carousel.client.calls import AsyncClient
+from carousel.client.fetching import move_to_free_name
+from carousel.client.listing import Entry
+from carousel.client.own_folder import own_folder
+from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, Unavailable
+from carousel.eventlog import EventLog
+from carousel.inputs import selection
+from carousel.protocol.commands import DOWNLOAD, CampaignSpec, ChangeCampaign
+from carousel.protocol.paths import render
+from carousel.protocol.status import CampaignStatus
+from carousel.protocol.worker import lease_pool
+from carousel.storage.client import SMALL_BYTES, StorageClient, Stored
+from carousel.waits import first, in_thread
+from carousel.worker import pilot
+from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
+from carousel.worker.node import Offer, Worker
+
+SLOTS = 128
+LARGE_AT_ONCE = 8  # files that each take a connection and a thread
+CHECKS_AT_ONCE = 8
+CANCEL_S = 5.0  # if that takes longer, the leader cancels the request by itself
+MAX_PROBLEMS = 20
+CHECKSUMS = ".carousel-checksums"  # in the folder: those of files that the inventory has none for
+_NO_OUTPUT = Stored(0, hashlib.sha256().digest(), [], [])
+
+Arrival = Callable[[str, CarouselError | None], object]  # hears of a file, or why it will not come
+
+
+class Download:
+    """Puts each file at its whole name under `folder`, and only once it has been checked."""
+
+    def __init__(
+        self,
+        client: AsyncClient,
+        folder: Path,
+        overwrite: bool = False,
+        arrived: Arrival = lambda name, error: None,
+    ) -> None:
+        self._client, self._role, self._folder = client, client.role, folder.absolute()
+        self._overwrite, self._arrived = overwrite, arrived
+        self._result = Downloaded()
+        self._wanted: dict[str, Entry] = {}  # by name, until each has arrived or failed
+        self._made: set[str] = set()  # folders
+        self._lanes = asyncio.Semaphore(LARGE_AT_ONCE)
+        self._over: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    def path_of(self, name: str) -> str:
+        return local_path(self._folder, name)
+
+    async def get(
+        self,
+        entries: Sequence[Entry],
+        watch: Callable[[Downloaded], object] = lambda _: None,
+        priority: int = 0,
+    ) -> Downloaded:
+        """A file that cannot be read does not stop the others: see the result's `failed`."""
+        site, result = self._client.site, self._result
+        if self._role not in ("personal", "operator"):
+            raise Forbidden("getting files needs an owner's token, or the operator's")
+        if any(self._folder.resolve().is_relative_to(it.resolve()) for it in site.own_paths):
+            raise BadInput(f"{self._folder} is among the cluster's own files: name another folder")
+        if any(self._folder.resolve().is_relative_to(it) for it in site.cluster.archives):
+            raise BadInput(f"{self._folder} is in the archive, which is only read: name another")
+        result.files, result.bytes = len(entries), sum(entry.size for entry in entries)
+        self._wanted = {entry.name: entry for entry in entries}
+        for entry in await in_thread(partial(self._already_there, entries)):
+            result.already_there += 1
+            self._settle(entry, None)
+        with own_folder(self._folder, ".carousel-get", 0o777) as self._drafts:
+            while self._wanted:
+                await self._request(watch, priority)
+        await in_thread(partial(files.sync_all, self._folder))
+        return result
+
+    def _already_there(self, entries: Sequence[Entry]) -> list[Entry]:
+        """Return the files that need no recall. Raises if a path is taken by something else."""
+        paths: dict[str, Entry] = {}
+        for entry in entries:
+            if (other := paths.setdefault(self.path_of(entry.name), entry)) is not entry:
+                raise BadInput(f"{other.name} and {entry.name} would be one file: get them apart")
+        noted: dict[str, int] = {}
+        with contextlib.suppress(FileNotFoundError):
+            for line in (self._folder / CHECKSUMS).read_bytes().splitlines():
+                with contextlib.suppress(ValueError):  # a power cut has torn it
+                    noted[line[9:].decode()] = int(line[:8], 16)
+
+        def is_there(path: str) -> bool:
+            entry = paths[path]
+            adler32 = noted.get(_version(entry)) if entry.adler32 is None else entry.adler32
+            found = _adler32_of(path, entry.size)
+            if (found is None or adler32 not in (None, found)) and not self._overwrite:
+                raise _in_the_way(path)
+            return found is not None and found == adler32
+
+        taken = list(filter(os.path.lexists, paths))
+        large = [path for path in taken if paths[path].size > SMALL_BYTES]
+        with ThreadPoolExecutor(CHECKS_AT_ONCE) as threads:
+            known = dict(zip(large, threads.map(is_there, large), strict=True))
+        return [paths[it] for it in taken if (known[it] if it in known else is_there(it))]
+
+    async def _request(self, watch: Callable[[Downloaded], object], priority: int) -> None:
+        """Ask for the wanted files, and take them. Some are left if the leader missed us."""
+        client, result = self._client, self._result
+        name = f"get-{time.strftime('%Y%m%d-%H%M%S')}-{secrets.token_hex(3)}"
+        rows = pl.DataFrame({"name": list(self._wanted)}).with_row_index("line", 1)
+        table = selection.pack(selection.Rules(kind="paths", source="the files to get"), rows)
+        spec = CampaignSpec(name=name, command=[DOWNLOAD], priority=priority)
+
+        def tell(news: list[CampaignStatus] | Unavailable) -> None:
+            result.request = None if isinstance(news, Unavailable) else news[0]
+            watch(result)
+
+        async def until_stuck() -> None:
+            await client.wait([name], None, tell)
+
+        async def until_over() -> None:
+            await asyncio.shield(self._over)
+
+        try:
+            result.requests.append(name)
+            await client.submit((spec, table))
+            async with StorageClient(client.site, self._role) as storage:
+                offer, events = (
+                    Offer(socket.gethostname(), lease_pool(name), SLOTS),
+                    EventLog(None, ""),
+                )
+                worker = Worker(client.site, offer, self, storage, events, role=self._role)
+                await first(until_over(), until_stuck(), pilot.serve(worker))
+            if self._wanted:
+                await self._explain(name)
+        finally:
+            with contextlib.suppress(CarouselError, TimeoutError):
+                async with asyncio.timeout(CANCEL_S):
+                    await client.command(ChangeCampaign(campaign=name, verb="cancel"))
+
+    async def _explain(self, request: str) -> None:
+        """Fail the files that the request has not brought, unless a new request would."""
+        client = self._client
+        status = await client.campaign(request)
+        if status.state == "cancelled":
+            by = [it for it in await client.decisions(request) if it.what.startswith("cancel")]
+            if not by:  # the leader has done it, since this process was cut off or stopped
+                return
+            reason = f": {by[-1].reason}" * bool(by[-1].reason)
+            raise Conflict(f"{by[-1].who} has cancelled the request {request}{reason}")
+        causes = [it.cause for it in await client.failures(request)] or [status.why.message]
+        for entry in list(self._wanted.values()):
+            self._settle(entry, Unavailable(f"{entry.name} could not be recalled: {causes[0]}"))
+
+    def has_cached(self, wanted: object) -> bool:
+        return False
+
+    async def run(self, job: Job, storage: StorageClient) -> Output:
+        """Take one staged file, as the worker's runner."""
+        (source,) = job.attempt.inputs
+        if entry := self._wanted.get(source.path):  # or else an earlier attempt has brought it
+            draft = self._drafts / str(job.attempt.attempt)
+            try:
+                async with self._lanes if source.size > SMALL_BYTES else contextlib.nullcontext():
+                    adler32 = await storage.fetch_to(source, draft, INPUT_PATIENCE_S)
+                job.fetched = True
+                await self._place(entry, draft, source.size, adler32)
+            except CarouselError as error:
+                draft.unlink(missing_ok=True)
+                raise NoResult("input", f"input {error.code}", str(error)) from error
+            except OSError as error:  # a full disk, say, which the next file would meet too
+                error.filename = self.path_of(entry.name)
+                if not self._over.done():
+                    self._over.set_exception(error)
+                await asyncio.Future()
+
+        async def again(_: object) -> Stored:
+            return _NO_OUTPUT
+
+        return Output(_NO_OUTPUT, again)
+
+    async def _place(self, entry: Entry, draft: Path, size: int, adler32: int) -> None:
+        path, error = self.path_of(entry.name), None
+        if size != entry.size or entry.adler32 not in (None, adler32):
+            draft.unlink()
+            changed = f"the inventory's entry for {entry.name} has just changed: get it again"
+            return self._settle(entry, Conflict(changed))
+        if entry.adler32 is None:
+            with open(self._folder / CHECKSUMS, "ab") as notes:
+                notes.write(f"{adler32:08x} {_version(entry)}\n".encode())
+        try:
+            if (folder := os.path.dirname(path)) not in self._made:
+                os.makedirs(folder, exist_ok=True)
+                self._made.add(folder)
+            (os.replace if self._overwrite else move_to_free_name)(draft, Path(path))
+        except (FileExistsError, IsADirectoryError, NotADirectoryError):
+            draft.unlink()
+            if await in_thread(partial(_adler32_of, path, size)) != adler32:
+                error = _in_the_way(path)
+        self._settle(entry, error)
+
+    def _settle(self, entry: Entry, error: CarouselError | None) -> None:
+        if self._wanted.pop(entry.name, None) is None:
+            return
+        result = self._result
+        if error:
+            result.failed += 1
+            result.problems += [str(error)] * (len(result.problems) < MAX_PROBLEMS)
+        else:
+            result.done += 1
+            result.done_bytes += entry.size
+        self._arrived(entry.name, error)
+        if not (self._wanted or self._over.done()):
+            self._over.set_result(None)
+
+
+def local_path(folder: Path, name: str) -> str:
+    """Return where a file of the inventory goes. No name leads out of the folder."""
+    return f"{folder}/{render('{file}', file=files.in_utf8(name))}"
+
+
+def summary(result: Downloaded) -> str:
+    text = f"{result.done:,} of {units.count(result.files, 'file')}"
+    return f"{text}, {units.size(result.done_bytes)} of {units.size(result.bytes)}"
+
+
+def _version(entry: Entry) -> str:
+    """With no checksum, only a new size or place shows that a file has been written anew."""
+    return f"{entry.size} {entry.cartridge} {entry.position} {entry.name}"
+
+
+def _adler32_of(path: str, size: int) -> int | None:
+    """Return None unless the path leads to a regular file of this size."""
+    try:
+        facts = os.stat(path)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    if not stat.S_ISREG(facts.st_mode) or facts.st_size != size:
+        return None
+    checksum = streams.Adler32()
+    with open(path, "rb", buffering=0) as file:
+        while data := file.read(min(size, streams.CHUNK_BYTES)):
+            checksum.update(data)
+    return checksum.value
+
+
+def _in_the_way(path: str) -> Conflict:
+    return Conflict(f"{path} exists with other content: move it, or pass --overwrite")

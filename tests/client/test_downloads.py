@@ -1,0 +1,215 @@
+"""`ls` and `get` on a live cluster, whose buffer holds a tenth of the files."""
+
+import errno
+import random
+import subprocess
+from functools import partial
+from pathlib import Path
+from signal import Signals
+
+import pytest
+from msgspec.structs import replace
+
+from carousel.client import Client, downloads
+from carousel.coordinator.downloads import ClientLink
+from carousel.errors import BadInput, Conflict, Forbidden
+from carousel.net.security import Identity
+from carousel.protocol.commands import DOWNLOAD, ChangeCampaign
+from carousel.protocol.status import CampaignQuery
+from carousel.protocol.storage import Complaints
+from carousel.protocol.worker import Ended, Report, Resources, WorkerHello
+from carousel.site import init
+from carousel.site.local import CAROUSEL
+from tests.support.batch_systems import until
+from tests.support.clusters import Shell
+
+DRAW = random.Random(1)
+FILES = {f"/big/{n:03d}.dat": DRAW.randbytes(DRAW.randint(60_000, 140_000)) for n in range(200)}
+FILES |= {f"/nc/tas_{n}.nc": DRAW.randbytes(1_000) for n in (2000, 2001, 2002)}
+FILES |= {"/nc/old [1]/a b*.nc": b"odd", "/nc/old [1]/empty": b"", "/top.txt": b"top"}
+
+
+@pytest.fixture(scope="module")
+def carousel(tmp_path_factory):
+    shell = Shell(tmp_path_factory.mktemp("downloads"))
+    for name, data in FILES.items():
+        (path := shell.folder / f"raw{name}").parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(data)
+    shell.init("--archive", "raw", "--coordinators", 3, "--slots", 1, "--cap", "2MB")
+    timers = replace(shell.site.cluster.timers, worker_grace_s=3)
+    init.save(shell.site.folder, replace(shell.site.cluster, timers=timers))
+    with shell.cluster() as shell.local, Client(shell.site) as shell.operator:
+        shell("inventory", "scan", "raw")
+        shell("group", "set", "climate", "--outputs", "1B")
+        shell("token", "create", "ann", "--role", "owner", "--group", "climate", "--to", "ann")
+        with Client(shell.folder / "ann") as shell.ann:
+            yield shell
+
+
+def tree(folder: Path) -> dict[str, bytes]:
+    paths = (it for it in folder.rglob("*") if it.is_file() and it.name != downloads.CHECKSUMS)
+    return {f"/{path.relative_to(folder)}": path.read_bytes() for path in paths}
+
+
+def under(start: str) -> dict[str, bytes]:
+    return {name: data for name, data in FILES.items() if name.startswith(start)}
+
+
+def latest(carousel):
+    return carousel.operator.status(CampaignQuery(sort="newest", limit=1)).campaigns[0]
+
+
+def start_held_back(carousel, folder, pattern="/big/"):
+    """Start a `get`, and return it and its request while no drive may read for it."""
+    carousel("limit", "--drives", 0)
+    words = [*CAROUSEL, "get", pattern, "--to", folder, "-c", "ann"]
+    process = subprocess.Popen(words, cwd=carousel.folder, stderr=subprocess.PIPE, text=True)
+    unfinished = CampaignQuery(state="unfinished")
+    until(lambda: carousel.operator.campaigns(unfinished))
+    return process, carousel.operator.campaigns(unfinished)[0].name
+
+
+def test_ls_shows_folders_with_totals_and_files_with_their_places(carousel):
+    listed = {it["name"]: (it["files"], it["size"]) for it in carousel.json("ls", "-c", "ann")}
+    big_bytes = sum(map(len, under("/big").values()))
+    assert listed == {"/big/": (200, big_bytes), "/nc/": (5, 3_003), "/top.txt": (1, 3)}
+    for path in ("/nc", "/nc/"):
+        assert [it.name for it in carousel.ann.ls(path)] == ["/nc/old [1]/", *under("/nc/tas")]
+    assert [it.name for it in carousel.ann.ls("/nc/old [1]")] == list(under("/nc/old"))
+    assert [it.name for it in carousel.ann.ls("/nc/*1.nc")] == ["/nc/tas_2001.nc"]
+    assert "2 on tape" in carousel("ls", "/nc")
+    assert "Its names look like '/" in carousel("ls", "raw", status=2)
+
+
+def test_a_person_gets_files_with_their_own_token_for_their_group(carousel, tmp_path):
+    said = carousel(
+        "get", "/nc/tas_200[01]*", "/nc/old [1]", "/top.txt", "--to", tmp_path, "-c", "ann"
+    )
+    assert "5 of 5 files" in said
+    assert tree(tmp_path) == under("/top") | under("/nc/old") | under("/nc/tas_2000") | under(
+        "/nc/tas_2001"
+    )
+    request = latest(carousel)
+    assert (request.owner, request.group, request.ending) == ("ann", "climate", "complete")
+    assert (request.committed, request.outputs_lost, request.outputs_degraded) == (5, 0, 0)
+    assert carousel.ann.manifest(request.name).num_rows == 5
+    assert carousel.operator.audit().problems == []
+
+
+def test_a_second_run_recalls_only_what_is_missing_and_replaces_nothing_unasked(carousel, tmp_path):
+    get = partial(carousel.ann.get, "/nc/tas*", tmp_path)
+    get()
+    assert (again := get()).already_there == 3 and not again.requests
+    (tmp_path / "nc/tas_2000.nc").unlink()
+    assert get().already_there == 2 and latest(carousel).tasks == 1
+    (tmp_path / "nc/tas_2001.nc").write_bytes(own := b"x" * 1_000)
+    with pytest.raises(Conflict, match="exists with other content"):
+        get()
+    (tmp_path / downloads.CHECKSUMS).unlink()  # so only a recall can tell
+    assert (get().failed, (tmp_path / "nc/tas_2001.nc").read_bytes()) == (1, own)
+    assert get(overwrite=True).failed == 0 and tree(tmp_path) == under("/nc/tas")
+
+
+def test_ten_buffers_of_files_come_once_each_through_a_failover(carousel, tmp_path):
+    killed = []
+
+    def watch(so_far):
+        if so_far.done > 20 and not killed:
+            killed.append(so_far.done)
+            carousel.local.kill(leader)
+
+    leader = next(m.name for m in carousel.operator.status().coordinators if m.role == "leader")
+    result = carousel.ann.get("/big", tmp_path, watch=watch)
+    carousel.local.start(leader)
+    assert killed[0] < 200 and len(result.requests) == 1 and tree(tmp_path) == under("/big")
+    until(lambda: not carousel.staged())
+
+
+def test_a_killed_get_leaves_no_claim_and_the_next_goes_on(carousel, tmp_path):
+    process, request = start_held_back(carousel, tmp_path, "/big/00*")
+    process.kill()
+    process.communicate()
+    carousel("limit", "--lift")
+    until(lambda: carousel.operator.campaign(request).state == "cancelled")
+    until(lambda: not carousel.staged())
+    carousel.ann.get("/big/00*", tmp_path)
+    assert tree(tmp_path) == under("/big/00")
+
+
+@pytest.mark.parametrize("signal", [Signals.SIGINT, Signals.SIGTERM])
+def test_an_interrupted_get_cancels_its_request_itself(carousel, tmp_path, signal):
+    process, request = start_held_back(carousel, tmp_path)
+    process.send_signal(signal)
+    assert "Traceback" not in process.communicate()[1] and process.returncode
+    assert carousel.operator.campaign(request).state == "cancelled"
+    carousel("limit", "--lift")
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_a_get_that_was_stopped_for_too_long_asks_again(carousel, tmp_path):
+    process, request = start_held_back(carousel, tmp_path, "/big/01*")
+    process.send_signal(Signals.SIGSTOP)
+    until(lambda: carousel.operator.campaign(request).state == "cancelled")
+    carousel("limit", "--lift")
+    process.send_signal(Signals.SIGCONT)
+    process.communicate()
+    assert process.returncode == 0 and tree(tmp_path) == under("/big/01")
+
+
+def test_an_operators_cancel_ends_it_and_nothing_can_make_it_run_a_command(carousel, tmp_path):
+    process, request = start_held_back(carousel, tmp_path)
+    step = {"name": "step", "command": ["cat", "{input}"], "inputs": {"outputs_of": request}}
+    with pytest.raises(BadInput, match="has no outputs"):
+        carousel.ann.submit(step)
+    assert "has no outputs" in carousel("amend", request, "--", "cat", "{input}", status=2)
+    carousel.operator.command(ChangeCampaign(campaign=request, verb="cancel"))
+    assert "operator has cancelled the request" in process.communicate()[1]
+    carousel("limit", "--lift")
+
+
+def test_a_full_disk_ends_it_with_the_files_name(carousel, tmp_path, monkeypatch):
+    def refuse(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(downloads, "move_to_free_name", refuse)
+    with pytest.raises(OSError, match=r"No space.*top\.txt"):
+        carousel.ann.get("/top.txt", tmp_path)
+    assert latest(carousel).state == "cancelled" and tree(tmp_path) == {}
+
+
+def test_a_reader_and_the_viewer_may_list_but_not_get(carousel, tmp_path):
+    carousel("token", "create", "bob", "--role", "reader", "--to", "bob")
+    carousel("bundle", "viewer", "--to", "viewer")
+    for folder in ("bob", "viewer"):
+        assert "/top.txt" in carousel("ls", "-c", folder)
+        carousel("get", "/top.txt", "--to", tmp_path, "-c", folder, status=5)
+
+
+@pytest.mark.parametrize("name", ["../../x", "/a/../../x", "//x", "a/./\n"])
+def test_no_name_leads_out_of_the_folder(tmp_path, name):
+    assert Path(downloads.local_path(tmp_path, name)).resolve().is_relative_to(tmp_path)
+
+
+def test_a_persons_link_works_only_for_their_own_download():
+    class Catalog:
+        campaign_ids = ("mine", "theirs", "reco")
+
+        def campaign(self, name):
+            spec = type("Spec", (), {"command": ["cat"] if name == "reco" else [DOWNLOAD]})
+            return type(name, (), {"id": self.campaign_ids.index(name), "spec": spec})
+
+        def owner_of(self, campaign):
+            return "bob" if campaign.__name__ == "theirs" else "ann"
+
+    def hello(pool):
+        return WorkerHello("w", "host", pool, 1, Resources(), [])
+
+    link = ClientLink(Catalog(), lambda: Identity("owner", "ann"))
+    for pool in ("default", "mine", "external:reco", "external:theirs", "external:none"):
+        with pytest.raises(Forbidden):
+            link.screen([hello(pool)])
+    (passed,) = link.screen([hello("external:mine"), Complaints(["s1"])])
+    assert (passed.worker, passed.host) == ("mine:w", "mine@host")
+    assert link.screen([Report(ended=[Ended(1, 0, 0, 1, 0, "returned")])])
+    with pytest.raises(Forbidden):
+        link.screen([Report(ended=[Ended(1, 2, 0, 1, 0, "failed")])])
