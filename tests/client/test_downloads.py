@@ -1,5 +1,6 @@
 """`ls` and `get` on a live cluster, whose buffer holds a tenth of the files."""
 
+import asyncio
 import errno
 import random
 import subprocess
@@ -11,15 +12,17 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.client import Client, downloads
+from carousel.config import Site
 from carousel.coordinator.downloads import ClientLink
-from carousel.errors import BadInput, Conflict, Forbidden
+from carousel.errors import BadInput, Conflict, Forbidden, NotFound
 from carousel.net.security import Identity
 from carousel.protocol.commands import DOWNLOAD, ChangeCampaign
 from carousel.protocol.status import CampaignQuery
 from carousel.protocol.storage import Complaints
-from carousel.protocol.worker import Ended, Report, Resources, WorkerHello
+from carousel.protocol.worker import Ended, Input, Report, Resources, WorkerHello
 from carousel.site import init
 from carousel.site.local import CAROUSEL
+from carousel.storage.client import StorageClient
 from tests.support.batch_systems import until
 from tests.support.clusters import Shell
 
@@ -183,6 +186,16 @@ def test_a_reader_and_the_viewer_may_list_but_not_get(carousel, tmp_path):
     for folder in ("bob", "viewer"):
         assert "/top.txt" in carousel("ls", "-c", folder)
         carousel("get", "/top.txt", "--to", tmp_path, "-c", folder, status=5)
+
+    async def read_a_staged_file(folder, size):
+        async with StorageClient(Site(carousel.folder / folder), "personal") as storage:
+            await storage.fetch(Input(0, 0, "s1", size))
+
+    for size in (1, 2**20):
+        with pytest.raises(Forbidden):
+            asyncio.run(read_a_staged_file("bob", size))
+        with pytest.raises(NotFound):
+            asyncio.run(read_a_staged_file("ann", size))
 
 
 @pytest.mark.parametrize("name", ["../../x", "/a/../../x", "//x", "a/./\n"])

@@ -351,8 +351,11 @@ async def test_each_token_does_only_its_own_job(rig, data):
     with pytest.raises(Forbidden):
         await rig.worker.pull(read_of(1, data), source(rig.site.url(rig.site.storage("s2"))))
     await rig.tape.deliver(read_of(1, data), data)
+    assert await rig.operator.fetch(input_of(1, data)) == data  # for `get`
     with pytest.raises(Forbidden):
-        await rig.operator.fetch(input_of(1, data))
+        await rig.operator.deliver(read_of(2, SMALL), SMALL)
+    with pytest.raises(Forbidden):
+        await rig.operator.find(input_of(1, data))
 
 
 async def test_a_folder_serves_one_node_and_one_format(rig, monkeypatch):

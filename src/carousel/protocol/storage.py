@@ -305,6 +305,7 @@ class Readers(Message):
     """The SHA-256 of each named token that is valid. Any of them may read outputs."""
 
     digests: list[str]
+    getters: list[str] = []  # of those, the ones that may read staged files too, for `get`
 
 
 class ListCopies(Message):

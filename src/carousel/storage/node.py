@@ -248,8 +248,8 @@ class StorageNode:
                 self._answer(partial(self._saved_holds.flush, token))
             case m.PaceOutputs():
                 self._spawn(_logged(self.outputs.pace(message)))
-            case m.Readers(digests):
-                self._readers.update(digests)
+            case m.Readers(digests, getters):
+                self._readers.update(digests, getters)
             case m.ListCopies():
                 self._answer(lambda: self.buffer.survey(message))
             case m.ListOutputs():

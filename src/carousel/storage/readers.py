@@ -23,10 +23,11 @@ def _stand_ins(digests: Iterable[str]) -> frozenset[str]:
 class Readers:
     def __init__(self, site: Site) -> None:
         self._roles = renewal.Roles(site)
-        self._digests: frozenset[str] = frozenset()
+        self._digests = self._getters = frozenset[str]()
         self._lapse_at = -math.inf
 
-    def update(self, digests: list[str]) -> None:
+    def update(self, digests: list[str], getters: list[str]) -> None:
+        self._getters = _stand_ins(getters)
         self._digests, self._lapse_at = _stand_ins(digests), math.inf
 
     def cut_off(self) -> None:
@@ -41,4 +42,4 @@ class Readers:
             raise Unavailable("the storage node has not heard from a leader whose tokens are valid")
         if digest not in self._digests:
             raise Forbidden("the token has been revoked, or is not one of this cluster's")
-        return Identity("operator", digest)
+        return Identity("operator" if digest in self._getters else "reader", digest)

@@ -14,6 +14,7 @@ from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, Unavail
 from carousel.net import http
 from carousel.net.errands import Errands
 from carousel.net.open_data import TrustedNetworks
+from carousel.net.security import Access
 from carousel.storage import probe, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.channel import Outbox
@@ -34,7 +35,7 @@ DRAIN_POLL_S = 0.02
 _WITNESS_ROLES: tuple[Role, ...] = ("node",)
 
 
-def roles_for(request: web.Request) -> Collection[Role]:
+def roles_for(request: web.Request) -> Collection[Access]:
     return MAY_ASK.keys() if request.path == wire.BATCH_PATH else _WITNESS_ROLES
 
 
@@ -104,10 +105,10 @@ class Server:
             requests = wire.decode_requests(frame.data)
             self._channels.note_requests(channel, len(requests))
             self._meter.include(channel.connection)
-            await self._batch(requests, request[http.ROLE], channel.outbox)
+            await self._batch(requests, request[http.IDENTITY].role, channel.outbox)
 
     async def _batch(
-        self, requests: list[tuple[int, wire.Request]], role: Role, outbox: Outbox
+        self, requests: list[tuple[int, wire.Request]], role: Access, outbox: Outbox
     ) -> None:
         lookups = []
         for number, request in requests:
@@ -166,7 +167,9 @@ class Server:
     def _probed(self, number: int, outbox: Outbox, error: CarouselError | None) -> None:
         outbox.add(number, wire.refusal(error) if error else wire.Reply(self._probes.answer()))
 
-    def _measured(self, number: int, role: Role, outbox: Outbox, found: asyncio.Task[bool]) -> None:
+    def _measured(
+        self, number: int, role: Access, outbox: Outbox, found: asyncio.Task[bool]
+    ) -> None:
         busy = found.cancelled() or found.result()
         try:
             if not busy and role != "node":  # the tape service's word counts alone

@@ -3,9 +3,10 @@
 import msgspec
 
 from carousel import protocol
-from carousel.config import Role, Site
+from carousel.config import Site
 from carousel.errors import BadInput, Forbidden, Unavailable, VersionMismatch
 from carousel.net import renewal, security
+from carousel.net.security import Access
 from carousel.protocol.storage import OutputKey
 from carousel.storage import wire
 from carousel.storage.readers import Readers
@@ -15,10 +16,11 @@ MAX_ID = 2**63 - 1
 _READ_OUTPUTS = (wire.GetOutput, wire.CheckOutput)
 _READ_ALL = (wire.GetCopy, wire.FindCopy, wire.CheckCopy, *_READ_OUTPUTS)
 # The tape service and other storage nodes share the role `node`.
-MAY_ASK: dict[Role, tuple[type, ...]] = {
+MAY_ASK: dict[Access, tuple[type, ...]] = {
     "node": (wire.PutCopy, wire.PullCopy, wire.DropPull, wire.PutTrust, *_READ_ALL),
     "worker": (wire.PutOutput, wire.HoldRoom, *_READ_ALL),
     "operator": (wire.GetCopy, wire.GetCopies, wire.CheckCopy, *_READ_OUTPUTS),
+    "reader": _READ_OUTPUTS,
 }
 MAY_ASK["worker"] += wire.GetCopies, wire.PutOutputs
 _ALL_MAY_ASK = (wire.Probe, wire.IsBusy, wire.Lap, wire.Ping)
@@ -29,7 +31,7 @@ class Vetting:
         self.stopping = False  # every request is then refused
         self._roles, self._readers = renewal.Roles(site), readers
 
-    def check(self, request: wire.Request | wire.StreamRequest, role: Role) -> None:
+    def check(self, request: wire.Request | wire.StreamRequest, role: Access) -> None:
         if self.stopping:
             raise Unavailable("the storage node is stopping")
         if not isinstance(request, (MAY_ASK.get(role, ()), _ALL_MAY_ASK)):
@@ -44,10 +46,9 @@ class Vetting:
 
     def request_in(self, opening: wire.Opening) -> wire.StreamRequest:
         """Return the opening's request, if its token may make it."""
-        role = self._roles.of(opening.token)
+        role: Access | None = self._roles.of(opening.token)
         if opening.token.startswith(security.PERSONAL_PREFIX):
-            self._readers.identify(opening.token)
-            role = "operator"
+            role = self._readers.identify(opening.token).role
         if role is None:
             raise self._roles.refusal(opening.token)
         if opening.protocol != protocol.VERSION:

@@ -36,7 +36,9 @@ class Tokens:
         """Tell a storage node whose tokens may read outputs."""
         # A restored catalog may have forgotten every token that the node knows.
         if self._people.tokens or self._context.catalog.site.restored_floor:
-            self._context.send(peer, Readers(list(self._people.valid())))
+            valid = self._people.valid()
+            getters = [digest for digest, token in valid.items() if token.role != "reader"]
+            self._context.send(peer, Readers(list(valid), getters))
 
     def applied(self, record: r.Record) -> None:
         if isinstance(record, r.TokenIssued | r.TokenRevoked):
