@@ -56,10 +56,13 @@ def test_the_promises_hold_while_the_leader_a_node_and_the_tape_service_are_kill
         hsm = start_on_hsm(carousel, raw, "--cap", f"{CAP_BYTES}B", "--slots", 4)
         disk, prefix = hsm.folder / "online", "/"
 
+    def online():
+        return [name for name in os.listdir(disk) if not name.startswith(".")]
+
     def online_bytes():
-        names = os.listdir(disk)
+        names = online()
         sizes = [len(raw[it]) if it in raw else (disk / it).stat().st_size for it in names]
-        return sum(sizes) if os.listdir(disk) == names else 0
+        return sum(sizes) if online() == names else 0
 
     def goes_on():
         goal = client.status().campaigns[0].committed + 8
@@ -79,7 +82,7 @@ def test_the_promises_hold_while_the_leader_a_node_and_the_tape_service_are_kill
                 goes_on() if "s2" in names else None
                 local.start(*names)
             carousel("wait", "in-place", "copied")
-        eventually(lambda: not os.listdir(disk))
+        eventually(lambda: not online())
         eventually(lambda: not list(tmp_path.glob("cluster/data/s*/pins/*")))
         for name in ("in-place", "copied"):
             carousel("outputs", name, "--fetch", name, "--path", "{file}")

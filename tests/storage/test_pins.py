@@ -1,4 +1,4 @@
-"""With the site's disk as the buffer, a node counts, serves and releases files that stay there."""
+"""With the site's disk as the buffer, a node counts and serves files that stay there."""
 
 import os
 import zlib
@@ -8,10 +8,11 @@ from msgspec.structs import replace
 
 from carousel.errors import BadInput, Corrupt, NoRoom
 from carousel.protocol import storage as m
+from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.room import Mirrors, MirrorsHeld, TakeCopy
 from carousel.protocol.worker import Input
 from carousel.site import init
-from carousel.storage import node, pins
+from carousel.storage import node
 from carousel.storage.client import SourceBroke
 from tests.support.hsm import Hsm
 from tests.support.sites import make_site, until
@@ -42,7 +43,7 @@ def pins_of(rig, name="s1"):
 
 
 @pytest.mark.parametrize("name", CONTENTS)
-async def test_a_file_is_counted_and_served_where_it_lies_until_it_is_released(rig, hsm, name):
+async def test_a_file_is_counted_and_served_where_it_lies_until_it_is_deleted(rig, hsm, name):
     wanted = await pin(rig, hsm, name)
     before = (hsm.root / name).stat()
     await rig.stop("s1")
@@ -56,7 +57,7 @@ async def test_a_file_is_counted_and_served_where_it_lies_until_it_is_released(r
     assert (hsm.root / name).stat().st_ctime_ns == before.st_ctime_ns
     rig.send(m.Delete([1]))
     await until(rig.removed)
-    assert hsm.calls("release") == [name] and not pins_of(rig)
+    assert hsm.online() == [name] and not pins_of(rig)
 
 
 async def test_the_share_counts_the_sites_files(rig, hsm):
@@ -75,19 +76,13 @@ async def test_a_wrong_file_and_one_outside_the_root_are_refused(rig, hsm):
     assert not pins_of(rig) and not hsm.calls("release")
 
 
-async def test_a_file_keeps_its_room_until_the_site_has_released_it(rig, hsm, monkeypatch):
-    monkeypatch.setattr(pins, "RELEASE_AGAIN", pins.Backoff(0.05, 0.05))
-    await pin(rig, hsm), await pin(rig, hsm, "b", 2)
-    (stuck := hsm.folder / "stuck/a").touch()
-    rig.send(m.Delete([1, 2]))
-    assert (await rig.barrier()).buffer_bytes == len(CONTENTS["a"])
-    assert rig.removed() == [2] and hsm.online() == ["a"]
-    stuck.unlink()
-    await until(lambda: rig.removed() == [2, 1])
-    assert not hsm.online()
+async def test_a_stub_is_not_pinned_though_the_inventory_has_no_checksum(rig, hsm):
+    read = replace(read_of(1, CONTENTS["a"]), adler32=NO_CHECKSUM)
+    with pytest.raises(SourceBroke, match="evicted"):
+        await rig.tape.pull(read, source(f"file://{hsm.root}/a"))
 
 
-async def test_a_delete_that_the_leader_never_confirms_releases_nothing(rig, hsm):
+async def test_a_delete_that_the_leader_never_confirms_keeps_the_pin(rig, hsm):
     wanted, rig.confirms_deletes = await pin(rig, hsm), False
     rig.send(m.Delete([1]))
     await until(lambda: rig.leader.of(m.MayUnlink))
@@ -97,7 +92,7 @@ async def test_a_delete_that_the_leader_never_confirms_releases_nothing(rig, hsm
 
 
 @pytest.mark.parametrize("is_mirror", [False, True], ids=["moved", "mirror"])
-async def test_a_second_pin_copies_nothing_and_its_end_releases_nothing(rig, hsm, is_mirror):
+async def test_a_second_pin_copies_nothing(rig, hsm, is_mirror):
     wanted = await pin(rig, hsm)
     nodes = [m.Address(c.name, rig.site.url(c), 0, True) for c in rig.site.cluster.storage]
     rig.send(m.Directory(nodes), "s2")
@@ -105,9 +100,8 @@ async def test_a_second_pin_copies_nothing_and_its_end_releases_nothing(rig, hsm
     rig.send(Mirrors([order]) if is_mirror else order, "s2")
     await until(lambda: 2 in rig.staged() or rig.leader.of(MirrorsHeld)[-1].held)
     assert await rig.worker.fetch(Input(101, 2, "s2", wanted.size)) == CONTENTS["a"]
-    rig.send(Mirrors([]) if is_mirror else m.Delete([2], "lost", spare=True), "s2")
+    rig.send(Mirrors([]) if is_mirror else m.Delete([2], "lost"), "s2")
     await until(lambda: not pins_of(rig, "s2"))
-    assert hsm.online() == ["a"]
 
 
 @pytest.mark.parametrize("how", ["stub", "unlinked"])

@@ -1,4 +1,7 @@
-"""A folder that behaves as an HSM does: a file that is not online is a stub of its size."""
+"""A folder that behaves as an HSM does: a file that is not online is a stub of its size.
+
+While it has a file `queues`, a recall waits for `serve`, and cannot be cancelled.
+"""
 
 import os
 from pathlib import Path
@@ -15,10 +18,15 @@ here=$(dirname "$0") verb=$1; shift
 for path; do
     name=${path##*/}
     case $verb in
-    poll) [ -e "$here/online/$name" ] && echo online || echo offline ;;
-    stage) cat "$here/tape/$name" 1<> "$path"; touch "$here/online/$name" ;;
+    poll)
+        if [ -e "$here/waiting/$name" ]; then echo waiting
+        elif [ -e "$here/online/$name" ]; then echo online
+        else echo offline; fi ;;
+    stage)
+        if [ -e "$here/queues" ]; then touch "$here/waiting/$name"
+        else cat "$here/tape/$name" 1<> "$path"; touch "$here/online/$name"; fi ;;
     release)
-        [ ! -e "$here/stuck/$name" ] || { echo "$name is busy" >&2; exit 1; }
+        [ ! -e "$here/stuck/$name" ] || { : > "$here/refused"; echo $name is busy >&2; exit 1; }
         fallocate -p -l 1G "$path"; rm -f "$here/online/$name" ;;
     esac
     [ $verb = poll ] || echo $verb $name >> "$here/calls"
@@ -29,7 +37,7 @@ done
 class Hsm:
     def __init__(self, folder: Path, contents: dict[str, bytes]) -> None:
         self.folder, self.root = folder, folder / "root"
-        for name in ("root", "tape", "online", "stuck"):
+        for name in ("root", "tape", "online", "waiting", "stuck"):
             (folder / name).mkdir(parents=True)
         (folder / "calls").touch()
         (script := folder / "hsm").write_text(SCRIPT)
@@ -48,6 +56,22 @@ class Hsm:
         (self.root / name).write_bytes((self.folder / "tape" / name).read_bytes())
         (self.folder / "online" / name).touch()
         return str(self.root / name)
+
+    def waiting(self) -> list[str]:
+        return sorted(os.listdir(self.folder / "waiting"))
+
+    def serve(self) -> None:
+        for name in self.waiting():
+            self.bring_online(name)
+            (self.folder / "waiting" / name).unlink()
+
+    def most_bytes(self) -> int:
+        """Return the most that was ever recalled and not yet released."""
+        held, most = dict[str, int](), 0
+        for verb, name in map(str.split, (self.folder / "calls").read_text().splitlines()):
+            held[name] = (self.root / name).stat().st_size * (verb == "stage")
+            most = max(most, sum(held.values()))
+        return most
 
     def evict(self, name: str) -> None:
         """As the site does when it needs room, whoever has the file open."""

@@ -209,8 +209,6 @@ class FaultySite:
 class Trial:
     """It plays the leader, which takes some reads back and orders again whatever has not come."""
 
-    hands_over = False
-
     def __init__(self, seed, clock, folder):
         self.rng, self.clock, self.folder = random.Random(seed), clock, folder
         self.site = FaultySite(self.rng, clock)

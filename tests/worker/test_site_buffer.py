@@ -22,23 +22,32 @@ from carousel.worker.command import CommandRunner
 from carousel.worker.job import Job
 from tests.support.payloads import MemoryStorage, attempt, payload
 
-async def main(folder, script):
+async def main(folder, script, before):
     site, storage = Site(folder / "cluster"), MemoryStorage()
     runner = CommandRunner("id", folder / "scratch", 100, os.environ, site=site)
-    await runner.prepare(site.secrets)
+    await runner.prepare(None if os.getenv("UNHIDDEN") else site.secrets)
+    os.system(before)
     work = payload("sh", "-c", script, str(site.cluster.site_buffer), ">", "x")
     await runner.run(Job(attempt(1, storage.stage(b"")), work), storage)
     print(storage.outputs[1]["x"].decode())
     await runner.close()
 
-asyncio.run(main(Path(sys.argv[1]), sys.argv[2]))
+asyncio.run(main(Path(sys.argv[1]), *sys.argv[2:]))
 """
 HARM = """touch own || exit 9
-for d in "$0" "$0/in side"; do
-    f="$d/a"; echo x >> "$f"; true > "$f"; ln "$f" link && echo x >> link
-    mv "$f" moved; rm -f "$f"; mkdir "$d/new"; cat "$f"; ls -A "$d"
+for d in "$0" "$0/in side" "$0/../again/the disk"; do
+    f="$d/a"; echo x >> "$f"; true > "$f"; ln "$f" link && echo x >> link; chmod 700 "$f"
+    mv "$f" moved; rm -f "$f"; mkdir "$d/new"; cat "$f"; ls -A "$d"; [ ! -x "$f" ] || echo changed
 done"""
-MOUNTS_INSIDE = 'mount --bind "$0" "$0" && exec "$@"'
+UNHARMED = "raw\na\nin side\nraw\na\nraw\na\nin side\n\n"
+# One mount inside the disk, and a second mount of a folder above it.
+MOUNTS = 'mount --bind "$0/the disk/in side" "$0/the disk/in side" && mount --bind "$0" "$0/again"'
+READ_ONLY = """mount --bind -o ro "$0/the disk" "$0/the disk" && mount --bind "$0" "$0/again" &&
+mount -o remount,bind,ro "$0/again" """
+NO_MOUNTS = {
+    "Landlock": ["setpriv", "--bounding-set=-sys_admin"],
+    "unhidden": ["env", "UNHIDDEN=1"],
+}
 
 
 @pytest.fixture
@@ -49,16 +58,35 @@ def site(tmp_path):
     return make_site(tmp_path / "cluster", tape=LibraryConfig(disk=str(disk)))
 
 
-@pytest.mark.parametrize(
-    "wrapper",
-    [[], AS_USER, ["setpriv", "--bounding-set=-sys_admin"]],
-    ids=["root", "user", "Landlock"],
-)
+def run(folder, mounts, wrapper, before_the_task=""):
+    (folder / "again").mkdir()
+    mounted = [*AS_ROOT, "--mount", "sh", "-c", f'{mounts} && exec "$@"', folder]
+    worker = [*mounted, *wrapper, sys.executable, "-c", WORKER, folder, HARM, before_the_task]
+    return subprocess.run(worker, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("wrapper", [[], AS_USER], ids=["root", "user"])
 def test_a_command_can_read_the_disk_and_change_nothing_there(site, tmp_path, wrapper):
-    mounted = [*AS_ROOT, "--mount", "sh", "-c", MOUNTS_INSIDE, site.cluster.site_buffer / "in side"]
-    worker = [*mounted, *wrapper, sys.executable, "-c", WORKER, tmp_path, HARM]
-    done = subprocess.run(worker, capture_output=True, text=True)
-    assert done.stdout == "raw\na\nin side\nraw\na\n\n", done.stderr
+    done = run(tmp_path, MOUNTS, wrapper)
+    assert done.stdout == UNHARMED, done.stderr
+
+
+@pytest.mark.parametrize("kind", NO_MOUNTS)
+def test_a_worker_that_makes_no_mounts_refuses_a_writable_disk(site, tmp_path, kind):
+    done = run(tmp_path, MOUNTS, NO_MOUNTS[kind])
+    assert not done.stdout and "Mount that folder read-only" in done.stderr
+
+
+@pytest.mark.parametrize("kind", NO_MOUNTS)
+def test_a_worker_that_makes_no_mounts_accepts_a_read_only_disk(site, tmp_path, kind):
+    done = run(tmp_path, READ_ONLY, NO_MOUNTS[kind])
+    assert done.stdout == UNHARMED, done.stderr
+
+
+def test_such_a_worker_runs_no_task_once_a_writable_disk_has_appeared(site, tmp_path):
+    site.cluster.site_buffer.rename(tmp_path / "away")
+    done = run(tmp_path, "true", NO_MOUNTS["Landlock"], f"cd {tmp_path}; mv away 'the disk'")
+    assert not done.stdout and "writable for tasks" in done.stderr
 
 
 def test_a_scratch_on_that_disk_is_refused(site):

@@ -93,6 +93,7 @@ class Engine(Generic[S]):
             storage.OutputSpace: self._roster.output_space,
             tape.TapeHello: self._tape_hello,
             tape.TapeReport: self._tape_report,
+            tape.OnlineFiles: self.scheduler.receive,
             tape.Tally: self._tapes.tally,
         }
 

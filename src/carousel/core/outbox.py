@@ -14,10 +14,11 @@ from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
 from carousel.protocol.storage import Delete, Unlink
+from carousel.protocol.tape import FileNeeds
 
 Sends = list[tuple[Peer, Message]]
 Answer = Outcome | CarouselError
-_DELETES = (Delete, Unlink)
+_DELETES = (Delete, Unlink, FileNeeds)
 
 
 @dataclass(slots=True)

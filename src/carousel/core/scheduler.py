@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from carousel.core.blocks.attempts import gets_more_files
 from carousel.core.blocks.holds import Holds
 from carousel.core.blocks.look import Observed
+from carousel.core.buffer.needs import needs_of
 from carousel.core.buffer.store import Copy, Store
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
@@ -72,6 +73,7 @@ class Scheduler(Observed):
             room.MirrorsHeld: lambda p, it: self.mover.mirroring.told(self._store(p), p, it),
             storage.StorageHello: self._storage_hello,
             tape.TapeReport: self.visits.report,
+            tape.OnlineFiles: self._online_files,
             tape.TapeHello: self._tape_hello,
         }
 
@@ -359,6 +361,12 @@ class Scheduler(Observed):
         self.steering.reconsider()
         if self.replanner.busy:
             self.replanner.replan()
+
+    def _online_files(self, peer: Peer, asked: tape.OnlineFiles) -> None:
+        context, answer = self._context, tape.FileNeeds()
+        if self.visits.libraries.at(peer):
+            answer = needs_of(context, self.buffer, asked, self.visits.trusted)
+        (context.send if answer.needs.strip(b"\0") else context.send_eager)(peer, answer)
 
     def _await_workers(self) -> None:
         context = self._context

@@ -47,7 +47,10 @@ HEARTBEATS_PER_LEASE = 5  # at least, each way
 SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
     worker.WorkerHello: ("worker", get_args(relay.AfterHello)),
     relay.RelayHello: ("node", (relay.FromWorkers,)),
-    tape.TapeHello: ("node", (tape.TapeReport, tape.Tally, storage.Complaints, storage.OutOfReach)),
+    tape.TapeHello: (
+        "node",
+        (tape.TapeReport, tape.Tally, tape.OnlineFiles, storage.Complaints, storage.OutOfReach),
+    ),
     storage.StorageHello: (
         "node",
         (

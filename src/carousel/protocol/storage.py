@@ -144,7 +144,6 @@ class Delete(Message):
     # For reads that were given up. One that has come whole after all is kept, and is answered by
     # its Staged or by the hello.
     unless_whole: bool = False
-    spare: bool = False  # other copies stand in, which at a site's disk are the same files
 
 
 class MayUnlink(Message):

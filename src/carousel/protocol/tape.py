@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Collection
+from enum import IntEnum
 from typing import Literal
 
 from carousel.protocol.base import Message, Row
@@ -188,6 +189,26 @@ class Tally(Message):
     run: int  # drawn anew each time the service starts
     read_bytes: int
     mounts: int
+
+
+class OnlineFiles(Message):
+    """Asks about files that the cluster has brought online, if the site's disk is the buffer."""
+
+    rows: bytes  # the latest read of each, as in a storage node's listing
+
+
+class Need(IntEnum):
+    BOOKED = 0
+    SPARE = 1  # it is claimed and has no copy, so keeping it would save a recall
+    NONE = 2
+
+
+class FileNeeds(Message):
+    """The answer. Like a Delete, it waits for proof that its sender still leads."""
+
+    needs: bytes = b""  # a Need for each row
+    limit_bytes: int | None = None  # for all that is online; none for a service that is not on duty
+    spare_bytes: int = 0  # that spare files may take
 
 
 class TapeReport(Message):

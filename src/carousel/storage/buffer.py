@@ -152,6 +152,9 @@ class Buffer:
     def is_staged(self, copy: int) -> bool:
         return (entry := self._entry(copy)) is not None and entry.state == "staged"
 
+    def adler32_of(self, copy: int) -> int:
+        return entry.adler32 if (entry := self._entry(copy)) else NO_CHECKSUM
+
     def _drop_mirrors(self, lacking_bytes: float) -> bool:
         """Delete mirrors to free so many bytes. Say whether any room is about to come free."""
         entries = [entry for entry in map(self._entry, list(self._mirrors)) if entry]

@@ -178,8 +178,10 @@ class StorageClient:
         put = wire.PutCopy(read.copy, read.file, read.size, read.adler32, data, read.floor)
         await _patiently(lambda: self._ask(read.node, put), patience_s)
 
-    async def pull(self, read: Read, source: Source, patience_s: float = 0) -> None:
-        """As `deliver`, but the node fetches the bytes itself. Also raises SourceBroke."""
+    async def pull(self, read: Read, source: Source, patience_s: float = 0) -> int:
+        """Have the node fetch the bytes itself, and return their adler32. It raises what `deliver`
+        does, or SourceBroke.
+        """
         url, headers, trust, hosts, has_ranges = source
         copy = read.copy, read.file, read.size, read.adler32
         order = wire.PullCopy(
@@ -195,6 +197,7 @@ class StorageClient:
         reply = await _patiently(call, patience_s)
         if reply.broke:
             raise SourceBroke(*reply.broke)
+        return reply.adler32
 
     async def _tell_trust(self, node: str, trust: wire.Trust) -> None:
         """Send a node a trust that it lacks. The pulls that need it meanwhile share one sending."""

@@ -164,7 +164,8 @@ class Arrival:
             streams.write_all(file, os.fsencode(path) + b"\0")
             os.fsync(file.fileno())
         rename(entry, self._prefix, adler32, "ok")
-        self.sync_name()  # or a power cut could leave the file online, with nobody to release it
+        if wanted_adler32 == NO_CHECKSUM:
+            self.sync_name()
 
     async def pour(self, errands: Errands, line: Line, start: bytes, adler32: int) -> None:
         """Do all of the above in one errand. The bytes are `start`, and then the line's."""

@@ -218,11 +218,9 @@ class StorageNode:
 
     def _receive(self, message: Message) -> None:
         match message:
-            case m.Delete(copies, reason, sequence, unless_whole, spare):
+            case m.Delete(copies, reason, sequence, unless_whole):
                 holds = partial(self._order_holds, self._link.connection)
-                self.buffer.delete(
-                    copies, "spare" if spare else reason, sequence, unless_whole, holds
-                )
+                self.buffer.delete(copies, reason, sequence, unless_whole, holds)
             case m.Unlink(turn):
                 self.buffer.parting.answered(turn)
             case TakeCopy():

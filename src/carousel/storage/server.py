@@ -153,7 +153,7 @@ class Server:
             put = request
             self._buffer.put(copy_of(put), put.adler32, put.data, stored)
         elif isinstance(request, wire.PullCopy):
-            self._puller.pull(request, outbox, partial(self._pulled, number, outbox))
+            self._puller.pull(request, outbox, partial(self._pulled, number, outbox, request.copy))
         elif isinstance(request, wire.DropPull):
             self._puller.drop(request.copy, outbox)
         elif isinstance(request, wire.PutTrust):
@@ -182,10 +182,12 @@ class Server:
         outbox.add(number, wire.refusal(error) if error else self._receipt)
 
     def _pulled(
-        self, number: int, outbox: Outbox, error: CarouselError | SourceBroke | None
+        self, number: int, outbox: Outbox, copy: int, error: CarouselError | SourceBroke | None
     ) -> None:
         if isinstance(error, SourceBroke):
             broke = str(error), error.status, error.admitted, error.retry_after_s
             outbox.add(number, wire.Reply(broke=broke))
+        elif error:
+            outbox.add(number, wire.refusal(error))
         else:
-            self._stored(number, outbox, error)
+            outbox.add(number, wire.Reply(adler32=self._buffer.adler32_of(copy)))

@@ -23,6 +23,7 @@ from carousel.storage.access import programs
 from carousel.storage.client import Source, SourceBroke
 from carousel.tape import folders
 from carousel.tape.gateway.adapter import Download, Location, News, NotDone, Page, Refused
+from carousel.tape.online_files import OnlineList
 
 CALL_TIMEOUT_S = 300  # for every command but `stage_command`
 _OFFLINE = News("dropped", named=True)
@@ -41,6 +42,10 @@ class _Request:
     errors: dict[str, str] = field(default_factory=dict)  # of `stage_command`, by path
     staging: asyncio.Task[None] | None = None
 
+    @property
+    def is_staging(self) -> bool:
+        return bool(self.staging and not self.staging.done())
+
     def remove(self, paths: Sequence[str]) -> None:
         gone = set(paths)
         self.paths = [path for path in self.paths if path not in gone]
@@ -53,8 +58,9 @@ class CommandsAdapter:
 
     def __init__(self, config: CommandsConfig, folder: Path, own: Sequence[Path] = ()) -> None:
         self._config, self._folder, self._own = config, folder, own
-        self.endpoint = config.root
+        self.endpoint, self.releases = config.root, bool(config.release_command)
         self._requests: dict[str, _Request] = {}
+        self.online: OnlineList | None = None  # if set, it alone releases files
 
     def path_of(self, name: str) -> str:
         return f"{self._config.root.rstrip('/')}/{name.lstrip('/')}"
@@ -82,20 +88,24 @@ class CommandsAdapter:
         news = await self._look(name, paths)
         offline = [path for path in paths if news[path] == _OFFLINE]
         online = {path for path in paths if news[path].state == "on_disk"}
+        if self.online:
+            listed = await self.online.record(paths, set(offline))
+            offline = [path for path in offline if path in listed]
         request = self._requests[name] = _Request(name, offline, online)
         request.staging = asyncio.create_task(self._recall(request, request.paths))
         return name
 
     async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
         ours = self._requests.get(request) or _Request(request, [])
-        under_way = set(ours.paths if ours.staging and not ours.staging.done() else ())
+        asked = [ours] if request else self._requests.values()
+        under_way = {path for it in asked if it.is_staging for path in it.paths}
         news = await self._look(request, paths)
         for path in (path for path in paths if news[path] == _OFFLINE):
             if path in ours.errors:
                 news[path] = News("failed", ours.errors[path])
             elif path in under_way:
                 news[path] = _STATES["waiting"]
-        for path in ours.online.intersection(paths):
+        for path in paths if self.online else ours.online.intersection(paths):
             news[path] = news[path]._replace(pinned=False)
         return news
 

@@ -58,13 +58,16 @@ class Courier:
         return node not in self._accepting or time.monotonic() < failed_at + SHUN_S
 
     async def deliver(self, read: Read, data: bytes | Source) -> ReadFailure | None:
-        """Small copies go as bytes. Raises SourceBroke if the node has not begun this one."""
+        """Small copies go as bytes. For a source, the read gets the checksum that the node found.
+
+        Raises SourceBroke if the node has not begun the copy.
+        """
         try:
             if isinstance(data, bytes):
                 await self._client.deliver(read, data, self._patience_s(read.node))
             else:
                 async with self._place_for(read), self._pulls[read.node]:
-                    await self._client.pull(read, data, self._patience_s(read.node))
+                    read.adler32 = await self._client.pull(read, data, self._patience_s(read.node))
         except SourceBroke as error:
             detail = f"on storage node {read.node}, {error}"
             if not error.admitted:

@@ -7,6 +7,7 @@ from itertools import islice
 from pathlib import Path
 
 from carousel.errors import Unavailable
+from carousel.tape import online_files
 from carousel.tape.gateway.adapter import Entry, NotDone, Page, Refused
 
 PAGE_ENTRIES = 10_000
@@ -40,6 +41,8 @@ def _add(page: Page, entry: os.DirEntry[str]) -> None:
         page.failed.append((entry.name, _failure(str(error.strerror), error)))
     else:
         if stat.S_ISDIR(facts.st_mode):
+            if entry.name == online_files.FOLDER:
+                return
             page.folders.append(entry.name)
         elif stat.S_ISREG(facts.st_mode):
             page.files.append(Entry(entry.name, facts.st_size, int(facts.st_mtime)))

@@ -64,11 +64,11 @@ class Library(Machine):
         servers: Servers,
         send: Send,
         tasks: asyncio.TaskGroup,
+        disk: LibraryDisk | None = None,
     ) -> None:
         super().__init__(config, folder, events)
         self._courier, self._send, self._tasks = courier, send, tasks
-        self._servers = servers
-        self._disk = LibraryDisk(Path(config.disk), courier.deliver) if config.disk else None
+        self._servers, self._disk = servers, disk
         self._transfers: dict[int, _Transfer] = {}
         self._load: Counter[str] = Counter()  # files on their way, by server
         self._backlogs = [_Backlog() for _ in range(config.drives)]

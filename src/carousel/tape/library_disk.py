@@ -1,12 +1,12 @@
 """The simulated library's own disk, to which it recalls files as an HSM does.
 
-A file there is named after its bytes. The storage node that has pinned it removes it.
+A file there is named after its bytes.
 """
 
-import contextlib
+import asyncio
 import hashlib
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -16,49 +16,74 @@ from carousel.errors import Corrupt
 from carousel.protocol.tape import Read, ReadFailure
 from carousel.storage import mounted, wire
 from carousel.storage.client import Source, SourceBroke
-from carousel.storage.pins import SIMULATED_SUFFIX
 from carousel.tape.cartridge import CHUNK_BYTES, Extent
+from carousel.tape.gateway.adapter import News, NotDone
 from carousel.tape.machine import damage
+from carousel.tape.online_files import OnlineList, SiteCalls
 from carousel.waits import in_thread
 
-DRAFT_SUFFIX = ".recalling"
+SUFFIX, DRAFT_SUFFIX = ".staged", ".recalling"
 
 Deliver = Callable[[Read, Source], Awaitable[ReadFailure | None]]
 
 
 class LibraryDisk:
-    def __init__(self, folder: Path, deliver: Deliver) -> None:
+    def __init__(
+        self, folder: Path, deliver: Deliver, make_list: Callable[[SiteCalls], OnlineList]
+    ) -> None:
         self._folder, self._deliver = folder, deliver
-        self._recalled_for: dict[Path, int] = {}  # the copy, until another read wants the file too
+        self._recalling: set[str] = set()
+        self._changed = asyncio.Event()
+        self.online = make_list(self)
+        self.online.on_change = self._wake
         folder.mkdir(parents=True, exist_ok=True)
-        for draft in folder.glob(f"*{DRAFT_SUFFIX}"):
-            draft.unlink(missing_ok=True)
 
     async def hand_over(self, read: Read, extent: Extent, how: str | None) -> ReadFailure | None:
         """Bring the file online unless it is, and have its node pin it. `how` is its damage."""
         name = hashlib.sha256(f"{read.path}\0{extent.adler32}".encode()).hexdigest()[:32]
-        path, is_pinned, is_bad = self._folder / (name + SIMULATED_SUFFIX), False, False
-        self._recalled_for.pop(path, None)
+        path = str(self._folder / (name + SUFFIX))
+        while path in self._recalling or not self.online.admits([(path, read)]):
+            await self._changed.wait()
+        self.online.reserve(path, read)
+        self._recalling.add(path)
+        failure: ReadFailure | None = ReadFailure(read.copy, "taken_back")
         try:
-            if not path.exists():
-                self._recalled_for[path] = read.copy
-                draft = self._folder / f"{read.copy}{DRAFT_SUFFIX}"
-                await in_thread(partial(_recall, extent, how, draft, path))
-            failure = await self._deliver(
-                read, Source(f"{mounted.SCHEME}{path}", {}, wire.trust(b""))
-            )
-            is_pinned, is_bad = failure is None, bool(failure and failure.cause == "media")
-            return failure
+            await self.online.record([path], [path])
+            if not os.path.exists(path):
+                await in_thread(partial(_recall, extent, how, _draft_of(path), Path(path)))
+            failure = await self._deliver(read, Source(mounted.SCHEME + path, {}, wire.trust(b"")))
         except Corrupt as error:
-            return ReadFailure(read.copy, "media", str(error))
-        except (OSError, SourceBroke) as error:
-            return ReadFailure(read.copy, "drive", f"the library's disk fails: {error}")
+            failure = ReadFailure(read.copy, "media", str(error))
+        except (OSError, SourceBroke, NotDone) as error:
+            failure = ReadFailure(read.copy, "drive", f"the library's disk fails: {error}")
         finally:
-            if is_ours := self._recalled_for.get(path) == read.copy:
-                del self._recalled_for[path]
-            if is_bad or (is_ours and not is_pinned):
-                with contextlib.suppress(OSError):
-                    path.unlink()
+            self._recalling.remove(path)
+            self.online.done(path, read, failure)
+        return failure
+
+    async def ping(self) -> None:
+        pass
+
+    async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
+        """Only a file that is about to be released is polled, so a killed recall's draft goes."""
+        await in_thread(partial(_unlink, map(_draft_of, paths)))
+        return dict.fromkeys(paths, News("on_disk"))
+
+    async def release(self, request: str, paths: Sequence[str]) -> None:
+        await in_thread(partial(_unlink, [Path(it) for it in paths if it.endswith(SUFFIX)]))
+
+    def _wake(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+
+def _unlink(paths: Iterable[Path]) -> None:
+    for path in paths:
+        path.unlink(missing_ok=True)
+
+
+def _draft_of(path: str) -> Path:
+    return Path(path + DRAFT_SUFFIX)
 
 
 def _recall(extent: Extent, how: str | None, draft: Path, path: Path) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import secrets
+from functools import partial
 from pathlib import Path
 
 from carousel import files
@@ -13,18 +14,21 @@ from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Complaints, Directory
-from carousel.protocol.tape import TAPE, Recall, TakeBack, Tally, TapeReport
+from carousel.protocol.tape import TAPE, FileNeeds, Recall, TakeBack, Tally, TapeReport
 from carousel.storage.client import StorageClient
 from carousel.storage.probe import OwnDisk
 from carousel.tape import server
 from carousel.tape.adapters import adapter_for
 from carousel.tape.backend import Backend
+from carousel.tape.commands import CommandsAdapter
 from carousel.tape.courier import PULLS_PER_NODE, Courier, pulls_within_machine
 from carousel.tape.gateway.copying import Copier
 from carousel.tape.gateway.gateway import Gateway
 from carousel.tape.gateway.record import Record
 from carousel.tape.library import Library
+from carousel.tape.library_disk import LibraryDisk
 from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG, log_of
+from carousel.tape.online_files import FOLDER, OnlineList, SiteCalls
 
 FLUSH_S = 1.0
 TALLY_S = 0.25
@@ -81,9 +85,15 @@ class _Service:
         )
         courier, send = self._courier, self._send
         self._backend: Backend
+        self._online: OnlineList | None = None
+        root = site.cluster.site_buffer
         if isinstance(tape, LibraryConfig) and servers:
             folder = site.folder / tape.path
-            self._backend = Library(tape, folder, events, courier, servers, send, tasks)
+            on_disk = None
+            if root:
+                on_disk = LibraryDisk(root, courier.deliver, partial(self._list, site))
+                self._online = on_disk.online
+            self._backend = Library(tape, folder, events, courier, servers, send, tasks, on_disk)
         elif isinstance(tape, AnyGatewayConfig):
             events.add("data", str(data.resolve()))
             remote = adapter_for(tape, site.folder, site.own_paths)
@@ -91,12 +101,20 @@ class _Service:
             record = stack.enter_context(contextlib.closing(Record(data)))
             disk = stack.enter_context(contextlib.closing(OwnDisk(data, durable=True)))
             self._lookout.probe_own_disk = disk.probe
-            copier = Copier(remote, courier, events, bool(site.cluster.site_buffer))
-            self._backend = Gateway(tape, remote, record, events, copier, send, tasks)
+            copier = Copier(remote, courier, events, bool(root))
+            if root and isinstance(remote, CommandsAdapter) and remote.releases:
+                self._online = remote.online = self._list(site, remote)
+            self._backend = Gateway(tape, remote, record, events, copier, send, tasks, self._online)
+
+    def _list(self, site: Site, calls: SiteCalls) -> OnlineList:
+        folder = Path(site.cluster.site_buffer or "", FOLDER, site.cluster.id)
+        return OnlineList(folder, calls, self._link.send, lambda: self._link.hears_steadily)
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:
         works = self._link.run(), self._backend.run(), self._tell_tallies()
         parts = [tasks.create_task(work) for work in works]
+        if self._online:
+            parts.append(tasks.create_task(self._online.run(tasks)))
         try:
             await asyncio.Future()
         finally:
@@ -121,6 +139,8 @@ class _Service:
 
     def _hello(self) -> Message:
         self._told = None
+        if self._online:
+            self._online.connected()
         if self._lookout.complaints != Complaints([]):
             self._link.send(self._lookout.complaints)
         hello = self._backend.hello()
@@ -138,5 +158,7 @@ class _Service:
                 self._courier.update(self._lookout.view())
             case Recall() if not self._stopping:
                 self._backend.recall(message)
+            case FileNeeds() if self._online:
+                self._online.hear(message)
             case TakeBack(copies):
                 self._backend.take_back(copies)

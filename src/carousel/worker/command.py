@@ -25,7 +25,7 @@ from carousel.protocol.worker import Input, Payload, Receipt
 from carousel.storage.call import Access
 from carousel.storage.client import SMALL_BYTES, StorageClient, Stored
 from carousel.waits import in_thread
-from carousel.worker import endings, orders, spares
+from carousel.worker import endings, hiding, orders, spares
 from carousel.worker.batching import Batching
 from carousel.worker.folder import remove_all, spare_of
 from carousel.worker.function import home_of
@@ -111,6 +111,14 @@ class CommandRunner:
         """Hide `secrets` from commands. With none, those that are not traced can use setuid."""
         if secrets:
             await self.hide(secrets)
+        setup = self._processes.setup
+        is_unguarded = setup.site_buffer and (setup.landlock or not setup.hidden)
+        if is_unguarded and (ways := hiding.writable_ways(os.fsdecode(setup.site_buffer))):
+            raise BadInput(
+                f"tasks could change {ways[0]}, which is the buffer on the site's disk, since this"
+                " worker makes no mounts. Mount that folder read-only on this machine, or allow"
+                " user namespaces and leave out --no-hide-secrets"
+            )
         await self._processes.check_tracing()
 
     async def hide(self, secrets: Path) -> None:

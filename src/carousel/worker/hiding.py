@@ -8,6 +8,7 @@ import ctypes
 import os
 import re
 import struct
+from pathlib import PurePath
 
 from carousel.worker.seccomp import PR_SET_NO_NEW_PRIVS
 
@@ -17,7 +18,6 @@ MS_REMOUNT, MS_PRIVATE, MS_SHARED, MNT_DETACH = 0x20, 0x4_0000, 0x10_0000, 0x2
 LOCKED_FLAGS = os.ST_NOSUID | os.ST_NODEV | os.ST_NOEXEC  # a user namespace may not lift these
 CREATE_RULESET, ADD_RULE, RESTRICT_SELF, PATH_BENEATH = 444, 445, 446, 1  # on every architecture
 READ_FILE, REMOVE_DIR, REFER = 1 << 2, 1 << 4, 1 << 13  # the last two also govern renaming
-WRITE_FILE, CHANGE_FOLDER, TRUNCATE = 1 << 1, 0x1FF << 4, 1 << 14  # the last came with version 3
 CAPABILITIES_V3 = 0x2008_0522
 # CHOWN, DAC_OVERRIDE, FOWNER, FSETID, NET_BIND_SERVICE, IPC_LOCK, SYS_NICE, SYS_RESOURCE, and
 # SETFCAP, without which root cannot enter a user namespace. None leads past a mount or a rule.
@@ -69,14 +69,37 @@ def freeze(folder: str, target: str) -> None:
 
 
 def freeze_tree(folder: str) -> None:
-    """Make a folder read-only, with all that is mounted inside it. Call it only after `cover`."""
-    _mount(folder, folder, MS_BIND | MS_REC)
-    _mount("none", folder, MS_PRIVATE | MS_REC)
-    with open("/proc/self/mounts", "rb") as table:
-        escaped = [line.split()[1] for line in table]
-    for point in (os.fsdecode(re.sub(rb"\\(\d{3})", _unescaped, it)) for it in escaped):
-        if f"{point}/".startswith(f"{folder}/") and os.path.exists(point):
-            _make_read_only(point)
+    """Make a folder read-only at every path that leads into it. Call it only after `cover`."""
+    for way in writable_ways(folder):
+        _mount(way, way, MS_BIND | MS_REC)
+        _mount("none", way, MS_PRIVATE | MS_REC)
+    for way in writable_ways(folder):
+        _make_read_only(way)
+
+
+def writable_ways(folder: str) -> list[str]:
+    """Return the paths at which mounts let a process change this folder, or a part of it.
+
+    They include what is mounted inside the folder, and other mounts of the same file systems.
+    """
+    mounts = {}  # by their points: the device, and the folder there
+    with open("/proc/self/mountinfo", "rb") as table:
+        for fields in map(bytes.split, table):
+            device, *paths = (re.sub(rb"\\(\d{3})", _unescaped, it) for it in fields[2:5])
+            top, point = (PurePath(os.fsdecode(it)) for it in paths)
+            mounts[point] = device, top
+    inside = [point for point in mounts if point.is_relative_to(folder)]
+    ways = {PurePath(folder), *inside}
+    for path in list(ways):
+        home = next((it for it in (path, *path.parents) if it in mounts), None)
+        device, top = mounts[home] if home else (b"", path)
+        place = top / path.relative_to(home or path)
+        for point, (other, other_top) in mounts.items():
+            if other == device and place.is_relative_to(other_top):
+                ways.add(point / place.relative_to(other_top))
+            elif other == device and other_top.is_relative_to(place):
+                ways.add(point)
+    return [way for way in sorted(map(str, ways)) if os.path.exists(way) and not is_read_only(way)]
 
 
 def _unescaped(octal: re.Match[bytes]) -> bytes:
@@ -124,17 +147,7 @@ def forbid(paths: list[str]) -> None:
 
     Landlock can only allow, so this allows all that lies beside the way to these paths now.
     """
-    _forbid(paths, READ_FILE, REMOVE_DIR)
-
-
-def forbid_writes(paths: list[str]) -> None:
-    """As `forbid`, but the files can still be read. No rule covers their modes and times."""
-    version = _call("use Landlock (Linux 5.19)", CREATE_RULESET, 0, 0, 1)
-    _forbid(paths, WRITE_FILE | TRUNCATE * (version >= 3), CHANGE_FOLDER)
-
-
-def _forbid(paths: list[str], file_rights: int, folder_rights: int) -> None:
-    rights = file_rights | folder_rights | REFER
+    rights = READ_FILE | REMOVE_DIR | REFER
     rules = _call("use Landlock (Linux 5.19)", CREATE_RULESET, struct.pack("Q", rights), 8, 0)
     above = {path[:at] or "/" for path in paths for at, letter in enumerate(path) if letter == "/"}
     _allow(rules, "/", REFER)
@@ -143,7 +156,7 @@ def _forbid(paths: list[str], file_rights: int, folder_rights: int) -> None:
             for entry in entries:
                 if entry.path not in above and entry.path not in paths and not entry.is_symlink():
                     with contextlib.suppress(OSError):
-                        _allow(rules, entry.path, rights if entry.is_dir() else file_rights)
+                        _allow(rules, entry.path, rights if entry.is_dir() else READ_FILE)
     _call("apply Landlock's rules", RESTRICT_SELF, rules, 0)
     os.close(rules)
 

@@ -42,7 +42,7 @@ from carousel.worker.binding import Binding
 from carousel.worker.flock import Flock
 from carousel.worker.function import Resident
 from carousel.worker.in_place import InPlace
-from carousel.worker.job import Handled, Measures
+from carousel.worker.job import Handled, Measures, NoResult
 from carousel.worker.orders import Answer, Begin, Order, Setup, Source
 from carousel.worker.program import Program
 from carousel.worker.removal import remove_tree
@@ -98,6 +98,7 @@ class Shepherd:
         has_own_mounts = bool(hidden) and not (setup.landlock or self._cannot_hide)
         self._heritage = heritage.Heritage(hidden, has_own_mounts)
         self._in_place = InPlace(self._heritage, has_own_mounts, site_buffer)
+        self._unguarded = "" if has_own_mounts else site_buffer
         self._signals = select.poll()
         self._signals.register(self._woken, select.POLLIN)
         self._began, self._has_spoken = 0.0, True  # of the present command
@@ -118,6 +119,8 @@ class Shepherd:
 
     def _attempt(self, begin: Begin) -> None:
         attempt = begin.attempt
+        if self._unguarded and (ways := hiding.writable_ways(self._unguarded)):  # mounted since
+            raise NoResult("worker", "the site's disk is writable for tasks", ways[0])
         for discarded in begin.discarded:
             remove_tree(discarded)
         if begin.payload:

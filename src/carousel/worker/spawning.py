@@ -94,8 +94,6 @@ def _confine(setup: Setup) -> str:
         hiding.disarm()
         if setup.landlock:
             hiding.forbid(list(map(os.fsdecode, setup.hidden)))
-        if setup.landlock and setup.site_buffer:
-            hiding.forbid_writes([os.fsdecode(setup.site_buffer)])
     except OSError as error:
         return str(error)
     return ""

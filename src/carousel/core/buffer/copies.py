@@ -665,17 +665,13 @@ class Buffer(Room):
                 store.marked[copy.id] = copy
                 unsynced.append(other)
             else:
-                is_spare = verdict is Verdict.LOST and self._has_stand_in(copy)
-                numbers[Verdict.SPARE if is_spare else verdict].append(copy.id)
+                numbers[verdict].append(copy.id)
                 if verdict is Verdict.LOST and copy.id not in self._evicted:
                     self._spares[copy.id] = copy
         for verdict, its in numbers.items():
             self._send(peer, its, verdict)
         self._ask_to_sync(unsynced)
         return kept
-
-    def _has_stand_in(self, copy: Copy) -> bool:
-        return self._is_valid(copy) and copy.file in self.by_file
 
     def _unsynced_stand_in(self, copy: Copy) -> Copy | None:
         """A spare stays until the copy that it goes for would outlive a power cut."""

@@ -14,7 +14,6 @@ class Verdict(IntEnum):
     KEEP = auto()
     RELEASED = auto()  # no task claims its file
     LOST = auto()  # it is a spare, is out of date, or leaves the buffer no way to finish
-    SPARE = auto()  # as LOST is sent, if another copy of the same bytes counts
     EVICTED = auto()  # all campaigns that claim its file have chosen to do without
     ABANDONED = auto()  # its read was given up, so the node keeps it if it has come whole after all
 
@@ -28,5 +27,4 @@ def delete_orders(copies: list[int], verdict: Verdict) -> Iterator[storage.Delet
             copies[first : first + MAX_DELETES_PER_MESSAGE],
             _REASONS.get(verdict, "lost"),
             unless_whole=verdict is Verdict.ABANDONED,
-            spare=verdict is Verdict.SPARE,
         )

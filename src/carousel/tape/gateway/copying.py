@@ -23,7 +23,7 @@ class Copier:
     def __init__(
         self, site: Adapter, courier: Courier, events: EventLog, hands_over: bool = False
     ) -> None:
-        self.hands_over = hands_over  # the file stays at the site, until its node releases it
+        self._hands_over = hands_over  # the file stays at the site, and its node pins it
         self._site, self._courier, self._events = site, courier, events
         self._small = asyncio.Semaphore(SMALL_DOWNLOADS)
 
@@ -39,7 +39,7 @@ class Copier:
             return ReadFailure(read.copy, "missing", detail)
         self._events.add("copying", time.time(), read.copy, read.file, path)
         try:
-            if read.size > SMALL_BYTES or self.hands_over:
+            if read.size > SMALL_BYTES or self._hands_over:
                 self._events.flush()  # the order outlives this process
                 return await self._courier.deliver(read, await self._site.source(path))
             download = self._site.download(path, checksum=read.adler32 == NO_CHECKSUM)

@@ -39,6 +39,7 @@ from carousel.tape.gateway.holds import PAUSES, Hold, Holds, by_request
 from carousel.tape.gateway.record import Record
 from carousel.tape.gateway.turns import Job, Turns, Visit
 from carousel.tape.machine import timing_of
+from carousel.tape.online_files import OnlineList
 
 log = logging.getLogger(__name__)
 
@@ -64,6 +65,7 @@ class Gateway:
         copier: Copier,
         send: Send,
         tasks: asyncio.TaskGroup,
+        online: OnlineList | None = None,
     ) -> None:
         self._config, self._site, self._events = config, site, events
         self._copier, self._send, self._tasks = copier, send, tasks
@@ -86,6 +88,9 @@ class Gateway:
         self._connected, self._greeted = asyncio.Event(), asyncio.Event()
         self._busy = 0  # stage calls and copies under way, which a stop waits for
         self._stopping = asyncio.Event()
+        self._online = online
+        if online:
+            online.on_change = self._online_changed
 
     def hello(self) -> TapeHello:
         self._greeted.set()
@@ -156,6 +161,10 @@ class Gateway:
             self._report_obstacles()
             await asyncio.sleep(self._poll_s / 4)
 
+    def _online_changed(self) -> None:
+        self._turns.wake_starved()
+        self._calls.changed.set()
+
     def _hand_back_unwanted(self) -> None:
         """The leader need not wait for a site in trouble to undo their requests."""
         for job in [job for job in self._jobs.values() if job.unwanted and not job.copying]:
@@ -190,6 +199,7 @@ class Gateway:
             found.append(Obstacle("expiring", warning, []))
         for hold, why in itertools.islice(self._holds.unreleased.items(), 1):
             found.append(Obstacle("unreleased", f"{hold.path}: {why}", []))
+        found += self._online.obstacles() if self._online else []
         if stuck := self._holds.stuck:
             room_bytes = self._config.staged_bytes - sum(hold.size for hold in stuck)
             room_bytes -= sum(visit.requested_bytes for visit in self._turns.overdue)
@@ -290,13 +300,24 @@ class Gateway:
             if job.path in batch or job.path in self._inherited:
                 break
             batch[job.path], size_bytes = job, size_bytes + job.read.size
+        if self._online:
+            count = self._online.admits((path, job.read) for path, job in batch.items())
+            batch = dict(itertools.islice(batch.items(), count))
+            size_bytes = sum([job.read.size for job in batch.values()])
         enough = min(most_files, TOP_UP_FRACTION * len(visit.requested))
         completes = 0 < least_bytes <= size_bytes or (
             visit.last and len(batch) == len(visit.waiting)
         )
         if len(batch) < enough and not completes:
             return []
+        for job in batch.values():
+            self._reserve(job)
         return [visit.waiting.popleft() for _ in batch]
+
+    def _reserve(self, job: Job) -> None:
+        if self._online and not (job.is_reserved or job.over):
+            job.is_reserved = True
+            self._online.reserve(job.path, job.read)
 
     def _keep_room_for_others(self, visit: Visit) -> float:
         """Return the bytes that its cartridge may still request. If requests that cannot be
@@ -321,8 +342,11 @@ class Gateway:
         been corrected since.
         """
         while visit.waiting and (holds := self._inherited.get(visit.waiting[0].path)):
-            job, hold = visit.waiting[0], holds.pop()
-            if hold.floor == job.read.floor:
+            job = visit.waiting[0]
+            if self._online and not self._online.admits([(job.path, job.read)]):
+                return
+            if (hold := holds.pop()).floor == job.read.floor:
+                self._reserve(job)
                 visit.requested[hold] = visit.waiting.popleft()
             else:
                 self._holds.abandon([hold])
@@ -465,13 +489,10 @@ class Gateway:
     async def _copy(self, job: Job, hold: Hold | None, news: News) -> None:
         """A hold that is not `named` after our request is a count, which eviction has wiped."""
         await self._connected.wait()
-        if hold and self._copier.hands_over:
-            await self._holds.disown(hold)
         evicted = not await self._try_copying(job)
         if self._blocked.pop(job, None):
             self._calls.changed.set()
-        is_the_nodes = job.delivered and self._copier.hands_over
-        if hold and (is_the_nodes or (evicted and not news.named)):
+        if hold and evicted and not news.named:
             self._holds.drop([hold])
         elif hold:
             self._holds.let_go(hold, news)
@@ -514,7 +535,6 @@ class Gateway:
 
     def _copied(self, job: Job, failure: ReadFailure | None) -> None:
         if failure is None:
-            job.delivered = True
             self._count(None)
             self._finish(job, None)
         elif failure.cause == "node":
@@ -542,6 +562,8 @@ class Gateway:
             return
         job.over = True
         del self._jobs[job.read.copy]
+        if self._online and job.is_reserved:
+            self._online.done(job.path, job.read, failure)
         if self._reported:
             self._calls.changed.set()
         if failure:

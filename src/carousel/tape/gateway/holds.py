@@ -180,11 +180,6 @@ class Holds:
         self._due.append(hold)
         self._work.set()
 
-    async def disown(self, hold: Hold) -> None:
-        """Take a hold off the record before a node pins its file, so no restart releases it."""
-        self._record.drop([hold.key])
-        await self._record.sync()
-
     def drop(self, holds: Sequence[Hold]) -> None:
         """Forget holds that hold nothing at the site."""
         self._record.drop(hold.key for hold in holds)

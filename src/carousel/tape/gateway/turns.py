@@ -47,7 +47,7 @@ class Job(msgspec.Struct, eq=False):
     unwanted: bool = False
     needs_stage: bool = False  # as the site showed, once it had refused that stage
     copying: bool = False  # its node may be receiving it
-    delivered: bool = False
+    is_reserved: bool = False  # in the list of online files
     over: bool = False  # for the leader, though a call about it may still be waiting
     crowded_out: bool = False  # overdue, and its request is to be cancelled for lack of room
 

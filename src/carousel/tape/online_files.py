@@ -1,0 +1,356 @@
+"""The files that this cluster has brought online, where the site's disk is the buffer.
+
+The list is a folder on that same disk, so it outlives every node and tape service. A file enters
+the list before its recall, and leaves it after its release. So the list bounds what is online for
+the cluster, and names all that may be released. The tape service on duty keeps asking the leader
+which of the files are still needed. journal/site-buffer.md says why.
+"""
+
+import asyncio
+import contextlib
+import hashlib
+import logging
+import math
+import os
+import re
+import time
+from collections import defaultdict
+from collections.abc import Callable, Collection, Iterable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Protocol
+
+import numpy as np
+
+from carousel import files, waits
+from carousel.backoff import Backoff
+from carousel.errors import Unavailable
+from carousel.protocol.base import NO_CHECKSUM, Message
+from carousel.protocol.listing import LISTED_ROW, PAGE_COPIES
+from carousel.protocol.tape import FileNeeds, Need, Obstacle, OnlineFiles, Read, ReadFailure
+from carousel.tape.gateway.adapter import News, NotDone, Refused
+
+log = logging.getLogger(__name__)
+
+FOLDER = ".carousel-online"  # in the root, with a folder for each cluster
+ASK_S, LEAST_ASK_S, ASK_S_PER_FILE = 1.0, 0.05, 1e-5  # the second is for when a read waits
+RELOAD_S = 60.0  # a relieved service may have listed a file at its last moment
+PATHS_PER_CALL = (200, 16, 1)  # by failures so far, since one file may be the reason
+CALLS_AT_ONCE = 4
+RELEASE_AGAIN = Backoff(1, 30)
+_NAME = re.compile(r"([0-9a-f]{32})" + r"_(-?\d{1,19})" * 5)
+_STILL_COMING = "its recall is no longer wanted, and has been neither served nor cancelled"
+
+
+class SiteCalls(Protocol):
+    """The calls of the gateway's `Adapter` that the list makes, with no request."""
+
+    async def ping(self) -> None: ...
+
+    async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]: ...
+
+    async def release(self, request: str, paths: Sequence[str]) -> None: ...
+
+
+@dataclass(slots=True, eq=False)
+class _Entry:
+    """On the disk it is a symbolic link to the file, with the other facts in its name."""
+
+    key: str  # a hash of the path
+    row: tuple[int, int, int, int]  # the latest read's copy, file, size and edition
+    adler32: int = NO_CHECKSUM
+    stored: str = ""  # its name on the disk; none while it is only reserved
+    path: str = ""  # read from the link when needed
+    readers: int = 0
+    is_bad: bool = False  # it is not what the inventory describes, so it must be recalled anew
+    is_leaving: bool = False
+    failures: int = 0
+    retry_at: float = 0
+
+    @property
+    def size(self) -> int:
+        return self.row[2]
+
+    @property
+    def name(self) -> str:
+        return "_".join(map(str, (self.key, *self.row, self.adler32)))
+
+    @property
+    def is_idle(self) -> bool:
+        return not (self.readers or self.is_leaving)
+
+    @property
+    def is_going(self) -> bool:
+        """Whether a new read must wait for its release."""
+        return self.is_leaving or (self.is_bad and not (self.readers or self.failures))
+
+
+class OnlineList:
+    def __init__(
+        self,
+        folder: Path,
+        site: SiteCalls,
+        send: Callable[[Message], None],
+        hears_leader: Callable[[], bool],
+    ) -> None:
+        self._folder, self._site, self._send, self._hears_leader = folder, site, send, hears_leader
+        self.on_change: Callable[[], None] = lambda: None  # of the room, or of the obstacles
+        self._entries: dict[str, _Entry] = {}
+        self._used_bytes = 0
+        self._limit_bytes: int | None = None  # none unless this service is on duty
+        self._term = 0  # rises when the leader's earlier answers lapse
+        self._loaded_at = -math.inf
+        self._unreadable = ""
+        self._unreleased: dict[_Entry, str] = {}
+        self._summed: list[_Entry] = []  # whose checksums have yet to be stored
+        self._answer: asyncio.Future[FileNeeds | None] | None = None
+        self._is_starved, self._was_starved = asyncio.Event(), False
+        self._disk, self._calls = asyncio.Lock(), asyncio.Semaphore(CALLS_AT_ONCE)
+
+    def obstacles(self) -> list[Obstacle]:
+        found = [Obstacle("unreachable", self._unreadable, [])] if self._unreadable else []
+        for entry, why in self._unreleased.items():
+            if why != _STILL_COMING or self._was_starved:
+                return [*found, Obstacle("unreleased", f"{entry.path}: {why}", [])]
+        return found
+
+    def connected(self) -> None:
+        """Wait for the word of the leader that has just been reached."""
+        self._stand_by()
+        if self._answer and not self._answer.done():
+            self._answer.set_result(None)
+        self._is_starved.set()
+
+    def hear(self, answer: FileNeeds) -> None:
+        if self._answer and not self._answer.done():
+            self._answer.set_result(answer)
+
+    def admits(self, reads: Iterable[tuple[str, Read]]) -> int:
+        """Return how many of these reads (path, read) fit under the cap, counted from the first."""
+        is_open = self._limit_bytes is not None and self._hears_leader()
+        left_bytes, count = (self._limit_bytes or 0) - self._used_bytes, 0
+        for path, read in reads:
+            entry = self._entries.get(_key_of(path))
+            left_bytes -= (more_bytes := read.size - (entry.size if entry else 0))
+            if (entry and entry.is_going) or not is_open or (more_bytes > 0 > left_bytes):
+                self._is_starved.set()
+                break
+            count += 1
+        return count
+
+    def reserve(self, path: str, read: Read) -> None:
+        """Count a file that `admits` has let in, until `done`.
+
+        If the read has no checksum, it gets the one that this online file had before.
+        """
+        key, row = _key_of(path), (read.copy, read.file, read.size, read.floor)
+        if not (entry := self._entries.get(key)):
+            self._add(entry := _Entry(key, row))
+        if read.adler32 == NO_CHECKSUM and entry.row[1:] == row[1:]:
+            read.adler32 = entry.adler32
+        self._used_bytes += read.size - entry.size
+        entry.row, entry.adler32, entry.path = row, read.adler32, path
+        entry.readers += 1
+
+    async def record(self, paths: Sequence[str], offline: Collection[str]) -> set[str]:
+        """Durably list the `offline` ones among these files, and return those that may be recalled.
+
+        A file whose reservation has ended may not.
+        """
+        found = filter(None, (self._entries.get(_key_of(path)) for path in paths))
+        entries = [it for it in found if it.readers and (it.stored or it.path in offline)]
+        for entry in entries:
+            entry.readers += 1  # its read may be handed back meanwhile
+        try:
+            await self._store(entries)
+            return {entry.path for entry in entries}
+        except OSError as error:
+            raise NotDone(Unavailable(self._explain(error))) from None
+        finally:
+            for entry in entries:
+                self._leave(entry)
+
+    def done(self, path: str, read: Read, failure: ReadFailure | None) -> None:
+        """End a reservation. After a good read, `read` has the checksum that its node found."""
+        entry = self._entries[_key_of(path)]
+        if not failure:
+            entry.adler32, entry.is_bad = read.adler32, False
+            if entry.stored and entry.stored != entry.name:
+                self._summed.append(entry)
+        elif failure.cause == "media":
+            entry.is_bad = True
+        self._leave(entry)
+
+    async def run(self, tasks: asyncio.TaskGroup) -> None:
+        while True:
+            self._was_starved = self._is_starved.is_set()
+            self._is_starved.clear()
+            try:
+                await self._sweep(tasks)
+                self._unreadable = ""
+            except OSError as error:
+                self._unreadable = self._explain(error)
+            except (NotDone, Refused) as error:
+                self._unreadable = str(error)
+            self.on_change()
+            await asyncio.sleep(max(LEAST_ASK_S, ASK_S_PER_FILE * len(self._entries)))
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._is_starved.wait(), ASK_S)
+
+    async def _sweep(self, tasks: asyncio.TaskGroup) -> None:
+        """Release the files that no task claims, and as many spare ones as the cap requires."""
+        term, listed = self._term, () if self._limit_bytes is None else self._entries.values()
+        asked = {entry: entry.row for entry in listed if entry.is_idle}
+        rows, needs = np.array(list(asked.values()), LISTED_ROW), b""
+        for first in range(0, len(rows) or 1, PAGE_COPIES):
+            self._answer = asyncio.get_running_loop().create_future()
+            self._send(OnlineFiles(rows[first : first + PAGE_COPIES].tobytes()))
+            if not (answer := await self._answer) or term != self._term:
+                return None
+            if answer.limit_bytes is None:
+                return self._stand_by()
+            needs += answer.needs
+        assert answer
+        if time.monotonic() > self._loaded_at + RELOAD_S:
+            await self._load()
+        if term != self._term:
+            self._loaded_at = -math.inf
+            return None
+        self._limit_bytes = answer.limit_bytes
+        room_bytes, now = answer.spare_bytes, time.monotonic()
+        going = defaultdict[int, list[_Entry]](list)
+        for (entry, row), need in zip(asked.items(), needs, strict=True):
+            if entry.row is not row or not entry.is_idle or entry.key not in self._entries:
+                continue
+            if need == Need.SPARE and entry.size <= room_bytes and not entry.is_bad:
+                room_bytes -= entry.size
+            elif (need != Need.BOOKED or entry.is_bad) and now >= entry.retry_at:
+                entry.is_leaving = True
+                going[PATHS_PER_CALL[min(entry.failures, len(PATHS_PER_CALL) - 1)]].append(entry)
+        for most, entries in going.items():
+            for first in range(0, len(entries), most):
+                tasks.create_task(self._release(entries[first : first + most], term))
+        summed, self._summed = self._summed, []
+        return await self._store(summed)
+
+    async def _release(self, entries: list[_Entry], term: int) -> None:
+        troubles: dict[_Entry, str] = {}
+        try:
+            async with self._calls:
+                await waits.in_thread(partial(self._read_paths, entries))
+                news = await self._site.poll("", [it.path for it in entries if it.path])
+                states = {it: news[it.path].state for it in entries if it.path}
+                troubles = {it: _STILL_COMING for it in states if states[it] == "waiting"}
+                paths = [it.path for it in states if states[it] in ("on_disk", "failed")]
+                # A file that never existed fails its poll, and would fail its release.
+                paths = await waits.in_thread(lambda: list(filter(_may_exist, paths)))
+                if term != self._term or not self._hears_leader():
+                    return
+                if paths:
+                    await self._site.release("", paths)
+            await self._remove([entry for entry in entries if entry not in troubles])
+        except (NotDone, Refused, OSError) as error:
+            log.warning("files such as %s cannot be released: %s", entries[0].path, error)
+            troubles |= {it: str(error) for it in entries if it not in troubles}
+        finally:
+            for entry in entries:
+                entry.is_leaving = False
+            for entry, why in troubles.items():
+                entry.retry_at = time.monotonic() + RELEASE_AGAIN.after(entry.failures)
+                entry.failures += 1
+                self._unreleased[entry] = why
+            self.on_change()
+
+    def _read_paths(self, entries: list[_Entry]) -> None:
+        for entry in (entry for entry in entries if not entry.path):
+            with contextlib.suppress(FileNotFoundError):
+                entry.path = os.readlink(self._folder / entry.stored)
+
+    async def _load(self) -> None:
+        """Follow what other tape services have done to the list."""
+        await self._site.ping()  # an empty mount point would pass for an empty list
+        async with self._disk:
+            try:
+                names = await waits.in_thread(partial(os.listdir, self._folder))
+            except FileNotFoundError:
+                names = []
+            found = {it[1]: it for it in map(_NAME.fullmatch, names) if it}
+            for entry in [it for it in self._entries.values() if it.key not in found]:
+                entry.stored = ""
+                if entry.is_idle:
+                    self._forget(entry)
+            for key, name in found.items():
+                copy, file, size, edition, adler32 = map(int, name.groups()[1:])
+                if not (known := self._entries.get(key)):
+                    self._add(_Entry(key, (copy, file, size, edition), adler32, name[0]))
+                elif known.stored != name[0]:
+                    known.stored = name[0]
+                    if known.is_idle:
+                        self._used_bytes += size - known.size
+                        known.row, known.adler32 = (copy, file, size, edition), adler32
+        self._loaded_at = time.monotonic()
+
+    async def _store(self, entries: list[_Entry]) -> None:
+        def write(changes: list[tuple[_Entry, str]]) -> None:
+            if not self._folder.is_dir():
+                for folder in (self._folder.parent, self._folder):
+                    folder.mkdir(exist_ok=True)
+                    files.sync(folder.parent)
+            for entry, name in (it for it in changes if it[0].stored != it[1]):
+                try:
+                    os.rename(self._folder / (entry.stored or name), self._folder / name)
+                except FileNotFoundError:
+                    os.symlink(entry.path, self._folder / name)
+                entry.stored = name
+            files.sync(self._folder)
+
+        async with self._disk:
+            if changes := [(it, it.name) for it in entries if self._entries.get(it.key) is it]:
+                await waits.in_thread(partial(write, changes))
+
+    async def _remove(self, entries: list[_Entry]) -> None:
+        def unlink() -> None:
+            for entry in (entry for entry in entries if entry.stored):
+                (self._folder / entry.stored).unlink(missing_ok=True)
+
+        async with self._disk:
+            await waits.in_thread(unlink)
+            for entry in entries:
+                self._forget(entry)
+
+    def _add(self, entry: _Entry) -> None:
+        self._entries[entry.key] = entry
+        self._used_bytes += entry.size
+
+    def _leave(self, entry: _Entry) -> None:
+        entry.readers -= 1
+        if not (entry.readers or entry.stored):
+            self._forget(entry)
+            self.on_change()
+
+    def _forget(self, entry: _Entry) -> None:
+        del self._entries[entry.key]
+        self._used_bytes -= entry.size
+        self._unreleased.pop(entry, None)
+
+    def _stand_by(self) -> None:
+        self._limit_bytes, self._loaded_at, self._term = None, -math.inf, self._term + 1
+
+    def _explain(self, error: OSError) -> str:
+        return (
+            f"the list of online files, {self._folder}, cannot be used: {error.strerror}."
+            " The tape service must be able to write there"
+        )
+
+
+def _key_of(path: str) -> str:
+    return hashlib.sha256(os.fsencode(path)).hexdigest()[:32]
+
+
+def _may_exist(path: str) -> bool:
+    try:
+        os.lstat(path)
+    except OSError as error:
+        return not isinstance(error, FileNotFoundError | NotADirectoryError)
+    return True
