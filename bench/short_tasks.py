@@ -203,7 +203,7 @@ def waits(folder: Path, client: Client, payload: str, files: dict, count: int) -
 def run(folder: Path, options: argparse.Namespace) -> None:
     mean_bytes, draw = options.file_mb * 1e6, random.Random(options.seed)
     files = realjob.write_files(folder / "raw", options.files * mean_bytes, mean_bytes, draw)
-    cap = sum(size for size, _ in files.values()) // 4
+    cap = sum(size for size, *_ in files.values()) // 4
     site = ["--cap", f"{cap}B", "--storage", options.storage, "--slots", options.slots, "--tls"]
     site += ["--coordinators", options.coordinators]
     carousel(folder, "init", *site, "--drives", 24, "--time-scale", 1000, "--port", 0)
