@@ -9,26 +9,68 @@ A prototype that hard-linked the site's files into the buffer halved the CPU. It
 
 | way | verdict |
 | --- | --- |
-| the tape service keeps every hold until the last commit | It would poll and record 200,000 holds or more, and need a second protocol for safe deletes. Not built |
+| the tape service keeps every hold until the last commit | It would poll 200,000 holds or more. Not built, though the tape service now does the releases |
 | a hard link on the node | It needs the same file system, and changes the archive's `ctime`. The node's `utime` and `truncate` would reach the archive |
 | a symbolic link on the node | Those calls follow it. One missed branch, or an older release, would empty an archived file |
 | counts of holders in a folder on the site's disk | It needs write access there, and a dead node's mark blocks the release for ever. Not built |
 | **a small file with the path: a pin** | Chosen |
 
 A pin has a copy's usual name and states. So the share, the listing, the two-step delete, barriers and restarts are the same code, and the scheduler cannot tell the difference.
-`PinBuffer` changes only where the bytes are, and what an unlink means. A node never opens a site's file for writing.
+`PinBuffer` changes only where the bytes are. A node never opens a site's file for writing.
 
 ## Who releases it
 
-The node does, between the leader's second word and the pin's unlink. So the room returns only when the site has let go, and a new claim waits for the release as it does for any delete.
+### First design: whoever holds the file last
 
-Two pins can name one file: after a move, as a mirror, or when a node returns whose files were pinned elsewhere meanwhile. Deleting the spare must not release the file.
-Only the leader knows that another copy counts, so `Delete` has the flag `spare`. That is the core's whole part.
+The node ran `release_command` when its pin was deleted, and the gateway did so for a read that failed. `94251a67` is the last commit with that design.
+A model that had not written it tried it on real processes, with a folder of stubs and shell scripts as the HSM. Each find is a test in `tests/site/test_site_buffer_faults.py` that fails on that commit.
 
-The gateway takes a hold off its record *before* it has a node pin the file. Otherwise a restarted gateway would release a file that tasks claim.
-The price is that a crash at that moment can leave an unclaimed file online. Asking all nodes about each inherited hold would close that gap, and was not built.
+| find | promise | known to its author |
+| --- | --- | --- |
+| A release fails, a new campaign claims the file, and another pin is made. The release is then tried again, under the running task | 1 | no |
+| A stub passes for the file, if the inventory has no checksum ([bug](bugs/site-disk-released-by-many.md)) | a false checksum | no |
+| A recall that cannot be cancelled comes later, outside the cap, and stays for good | 3, 4 | in part |
+| A node or a tape service is lost for good, and its files stay online | 4 | yes |
+| Files that others had brought online are released | | yes |
 
-A node cannot tell whether we brought a file online: after a node's loss, our own files are online already. So every pinned file is released.
+All but the second have one cause. A file had several owners, and none of them knew whether the cluster had recalled it, or whether another owner had it.
+
+### Second design: one list, and one releaser
+
+| where to note "we recalled this" | verdict |
+| --- | --- |
+| on the node, as a pin that is written before the recall | It is lost with the node |
+| in the gateway's record | The standby cannot see it |
+| in the catalog | It needs a record and a wait for the log before each recall, and a restore forgets it |
+| **on the site's disk** | Chosen. It is lost only with the files themselves. The price is write access to one folder |
+
+An entry is a symbolic link, with its numbers in its name. That is one system call and no data block, so an HSM has nothing to archive, and a standby needs only the names. A batch shares one fsync.
+
+The list enforces the cap as a node enforces its share: a recall waits until the listed bytes leave room. The leader's books are unchanged, and lead the list by one release.
+
+Nobody *orders* a release. An order can be lost with a node, a leader or a restore, and each loss would need its own repair. The tape service sends the leader its whole list instead, and the leader marks each file:
+
+| mark | meaning | the tape service |
+| --- | --- | --- |
+| booked | a copy is ordered, pinned or being deleted, or the leader has not yet heard the nodes | keeps it |
+| spare | it is claimed and has no copy, as after a node's loss | keeps it, while the books leave room |
+| none | all else | releases it |
+
+The books never pass the cap, and all that is not booked can be released. So a read that is booked always gets its room.
+The list is sent once a second, or every 50 ms while a read waits for room, with a further 10 µs for each file. *Computed* for 200,000 files: 5.6 MB every 2 to 3 s.
+
+A new read of a file passes through the process that releases it, so the two cannot cross. Only a second tape service could cross them.
+A service therefore recalls and releases only while it hears a leader that calls it on duty. No check can be atomic with the site's command, so a process that freezes in between can still release late. The task then does not commit.
+
+Keeping a spare file had a trap. A file that rots online loses its pin, and with no checksum in the inventory the next pin would take the rotten bytes for the truth. So the list keeps the first sum.
+
+`python -m bench.site_faults` strikes a cluster eight times a seed, with kills, pauses, wiped tape services and evictions.
+In seeds 1 to 12 every output was right, the disk ended as it began, and its peak was 80 to 93% of the cap. No seed recalled more files again than the site had evicted.
+
+## No task can write there
+
+Landlock has no rule for modes and times, and could not guard a second mount of the same file system. Its rules for the site's disk are deleted.
+A worker either makes the mounts, or finds the disk read-only already, or refuses. `/proc/self/mountinfo` gives every path that leads into the disk.
 
 ## Early eviction
 
