@@ -211,14 +211,13 @@ class OnlineList:
             if answer.limit_bytes is None:
                 return self._stand_by()
             needs += answer.needs
-        assert answer
+            limit_bytes, room_bytes = answer.limit_bytes, answer.spare_bytes
         if time.monotonic() > self._loaded_at + RELOAD_S:
             await self._load()
         if term != self._term:
             self._loaded_at = -math.inf
             return None
-        self._limit_bytes = answer.limit_bytes
-        room_bytes, now = answer.spare_bytes, time.monotonic()
+        self._limit_bytes, now = limit_bytes, time.monotonic()
         going = defaultdict[int, list[_Entry]](list)
         for (entry, row), need in zip(asked.items(), needs, strict=True):
             if entry.row is not row or not entry.is_idle or entry.key not in self._entries:
