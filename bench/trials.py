@@ -20,6 +20,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent))
 
+from tests.trials.approvals import ApprovalTrial
 from tests.trials.blame import BlameTrial
 from tests.trials.changing import ChangingTrial
 from tests.trials.checks import Violation
@@ -44,6 +45,8 @@ def trial(args: argparse.Namespace, seed: int) -> Trial:
         kind = partial(CrowdedRedoTrial, libraries=seed % 5 == 0)
     if args.slow_plans:
         kind = SlowPlanTrial
+    if args.approvals:
+        kind = ApprovalTrial
     if args.limits:
         kind = LimitTrial
     if args.blame:
@@ -73,6 +76,7 @@ def main() -> int:
     parser.add_argument("--with-raw", action="store_true", help="add steps that read tape too")
     parser.add_argument("--crowded-redos", action="store_true", help="and redos that lack room")
     parser.add_argument("--slow-plans", action="store_true", help="or plans that outlast tasks")
+    parser.add_argument("--approvals", action="store_true", help="or a trial, amend and approve")
     parser.add_argument("--limits", action="store_true", help="of campaigns, leases and groups")
     parser.add_argument("--blame", action="store_true", help="bad hosts beside sound, busy ones")
     parser.add_argument("--skewed", action="store_true", help="give new leaders wrong clocks")

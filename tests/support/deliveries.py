@@ -22,11 +22,11 @@ URL, OWN = "s3://results", "{task}/{output_id}/{file}"
 class Delivering(Works):
     """Its campaign `reco` has four tasks."""
 
-    def __init__(self, settle=True, tasks=4, **destination):
+    def __init__(self, settle=True, tasks=4, head=None, **destination):
         self.place, self.down, self.orders = Place(), False, []
         self.holds = lambda order: False  # such an order is neither carried out nor answered
         super().__init__(tasks)
-        self.head("reco", destination=c.Destination(url=URL, **destination))
+        self.head("reco", destination=c.Destination(url=URL, **destination), **(head or {}))
         if settle:
             self.settle()
 

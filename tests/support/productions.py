@@ -76,11 +76,12 @@ class Works(Site):
         farm.scripts[name] = Script(len(farm.scripts), name, work, farm.events)
         self._shape(name)
 
-    def head(self, name, tasks=None, **spec):
+    def head(self, name, tasks=None, first=(), **spec):
         tasks = each(range(len(self.catalog.files))) if tasks is None else tasks
-        request, self._blobs[name] = self.offer(name, tasks, **spec), task_table(tasks)
+        new, self._blobs[name] = self.candidate(name, tasks, **spec), task_table(tasks)
+        new.record.first = r.pack(first)
         self._shape(name)
-        return self._answer(request)
+        return self.submit_together(new)
 
     def step(self, name, of, reading=None, seconds=5, fails=None, **spec):
         self._script(name, MAX_ROWS, seconds, fails)

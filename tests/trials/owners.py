@@ -10,8 +10,9 @@ from typing import Literal
 import numpy as np
 import pyarrow as pa
 
+from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import FileBatch
-from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.records import Declared, Phase, TaskState
 from carousel.core.status import site_status
 from carousel.errors import CarouselError
 from carousel.protocol import commands as c
@@ -71,13 +72,14 @@ class Owners:
             require(request in self._calls, "answered twice", f"{answer}")
             self._calls.pop(request).then(answer)
 
-    def submit(self, council: Council, declared: Declaration) -> None:
+    def submit(self, council: Council, declared: Declaration, first: bytes = b"") -> None:
         name, tasks = declared.spec.name, listed(declared.work.tasks)
         council.log.blobs[name] = tasks
 
         def make(term: Term, request: int) -> None:
             self._add_files(council, term, 1 + int(tasks.inputs.max()))
-            term.engine.submit(council.clock.now, request, declared.spec, name, tasks)
+            record = Declared(council.clock.now, declared.spec, name, first=first)
+            term.engine.submit_together(council.clock.now, request, [Candidate(record, tasks)])
 
         def then(answer: Answer) -> None:
             account = self._checker.books.account(name)

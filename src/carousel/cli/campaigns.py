@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from carousel import units
-from carousel.cli import common, views
+from carousel.cli import common, trials, views
 from carousel.cli.common import DEFAULT_CLUSTER, CampaignArgument, ClusterOption, Exit, JsonOption
 from carousel.errors import BadInput
 from carousel.protocol.commands import Outcome
@@ -74,6 +74,13 @@ def submit(
         int | None,
         typer.Option(min=1, metavar="N", help="Only try N tasks, now, and report their cost."),
     ] = None,
+    first: Annotated[
+        str | None,
+        typer.Option(
+            metavar="PART",
+            help="Run 1%, or 200 tasks, through all steps, report, and await approval.",
+        ),
+    ] = None,
     wait: Annotated[bool, typer.Option("--wait", help="Then go on as `wait` does.")] = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
@@ -85,14 +92,16 @@ def submit(
     several = len(campaigns) > 1
     if several and (sample or unknown_to):
         raise BadInput("--sample and --unknown-to take one campaign at a time")
+    if sample and first is not None:
+        raise BadInput("give either --sample or --first")
     lists = [unknown_to or Path(f"{each.stem}.unknown.txt") for each in campaigns]
     with common.connect(cluster) as client:
         if sample:
             accepted = [client.submit(campaigns[0], skip_unknown, sample, lists[0])]
         else:
-            accepted = client.submit_together(campaigns, skip_unknown, lists)
+            accepted = client.submit_together(campaigns, skip_unknown, lists, first)
         text = "\n".join(each.submitted.outcome.message for each in accepted)
-        if not (sample or wait):
+        if not (sample or wait or first):
             answers = [
                 {"name": each.name, "skipped": each.submitted.unknown}
                 | common.fields(each.submitted.outcome)
@@ -103,6 +112,8 @@ def submit(
         common.warn(text)
         if sample:
             _report_sample(client, accepted[0].name, as_json)
+        elif first:
+            trials.show(client, [each.name for each in accepted], True, as_json)
         else:
             _wait(client, [each.name for each in accepted], None, as_json)
 

@@ -181,6 +181,7 @@ class Client:
     upload = _blocking(AsyncClient.upload)
     submit_upload = _blocking(AsyncClient.submit_upload)
     wait = _blocking(AsyncClient.wait)
+    trial = _blocking(AsyncClient.trial)
     books = _blocking(AsyncClient.books)
     counters = _blocking(AsyncClient.counters)
     manifest = _blocking(AsyncClient.manifest)

@@ -435,21 +435,27 @@ class AsyncClient:
         campaigns: "Iterable[Source]",
         skip_unknown: bool = False,
         unknown_to: Sequence[Path | str] = (),
+        first: int | str | None = None,
     ) -> list[answers.Acceptance]:
         """Submit all of these or none, so that they share every read. Safe to repeat.
 
         A step may come before its parent. `unknown_to` has a path for each campaign, or none.
+        With `first`, such as 200 or "1%", only so many tasks run until an `Approve` command.
         """
         from carousel.client import submission
 
         paths, pools = iter(unknown_to), self.site.cluster.pools
         drafts = [submission.draft(each, pools, next(paths, None)) for each in campaigns]
-        accepted = await self._submit(submission.parents_first(drafts), skip_unknown, None)
+        accepted = await self._submit(submission.parents_first(drafts), skip_unknown, first=first)
         by_name = {each.name: each for each in accepted}
         return [by_name[draft.spec.name] for draft in drafts]
 
     async def _submit(
-        self, drafts: "list[Draft]", skip_unknown: bool, sample: int | None
+        self,
+        drafts: "list[Draft]",
+        skip_unknown: bool,
+        sample: int | None = None,
+        first: int | str | None = None,
     ) -> list[answers.Acceptance]:
         from carousel.client import submission
 
@@ -463,7 +469,9 @@ class AsyncClient:
             bodies = []
             for draft in drafts:
                 spec = await sending.uploaded(draft.spec, self._send_attachment)
-                body = api.Submission(spec=spec, skip_unknown=skip_unknown, sample=sample)
+                body = api.Submission(
+                    spec=spec, skip_unknown=skip_unknown, sample=sample, first=first
+                )
                 bodies.append((body, draft.selection))
             submitting = self._with_selections(bodies, "/v1/campaigns", list[api.Submitted], list)
             results = list(zip(drafts, await self._explained(submitting), strict=True))
@@ -513,6 +521,19 @@ class AsyncClient:
         names = [campaigns] if isinstance(campaigns, str) else list(campaigns)
         async with asyncio.timeout(timeout_s):
             return await wait.until_settled(names)
+
+    async def trial(
+        self,
+        campaign: str,
+        wait: bool = True,
+        watch: Callable[[list[CampaignStatus] | Unavailable], object] = lambda _: None,
+    ) -> api.TrialReport:
+        """Report on the trial of the campaign's production, by default once it stands still."""
+        report = await self._get(f"{_campaign_path(campaign)}/trial", api.TrialReport)
+        if not wait:
+            return report
+        await self.wait([it.name for it in report.campaigns], watch=watch, breaker_patience_s=0)
+        return await self.trial(campaign, wait=False)
 
     async def books(self, campaign: str) -> answers.Books:
         return answers.books(await self.campaign(campaign))

@@ -19,6 +19,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import lacking
 from carousel.core.catalog.records import Phase
 from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.ties import head_of
 from carousel.core.outputs.redirect import destinations_after
 from carousel.core.people.groups import check_priority
 from carousel.core.steps.cascade import reopened
@@ -101,6 +102,8 @@ def _check_right(request: web.Request, catalog: Catalog, command: c.Command) -> 
             raise Forbidden(f"the hook {command.name} is an operator's")
     if None in campaigns or isinstance(command, c.SetOwner):
         raise Forbidden(f"{who} may steer their own campaigns only: this takes an operator")
+    if isinstance(command, c.Approve):
+        campaigns = [head_of(catalog.campaign(command.campaign)).name]
     for name in filter(None, campaigns):
         _require_owner(request, catalog, name)
     if isinstance(command, c.SetHook) and command.url:

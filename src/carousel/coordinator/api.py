@@ -31,6 +31,7 @@ from carousel.coordinator import (
     sent,
     tables,
     task_logs,
+    trials,
 )
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
@@ -138,6 +139,7 @@ class Api:
             "/v1/campaigns/{name}/skipped": _confirmed(_skipped),
             "/v1/campaigns/{name}/manifest": _droppable(_manifest),
             "/v1/campaigns/{name}/counters": _droppable(_counters),
+            "/v1/campaigns/{name}/trial": _droppable(_trial),
             "/v1/campaigns/{name}/deliveries": _deliveries,
             "/v1/campaigns/{name}/outdated": _outdated,
             "/v1/campaigns/{name}/log": _droppable(_confirmed(_log)),
@@ -406,6 +408,10 @@ async def _manifest(leading: LeaderContext, request: web.Request) -> object:
 
 async def _counters(leading: LeaderContext, request: web.Request) -> object:
     return await counting.sums(leading, _campaign(leading, request))
+
+
+async def _trial(leading: LeaderContext, request: web.Request) -> object:
+    return await trials.report(leading, _campaign(leading, request))
 
 
 async def _deliveries(leading: LeaderContext, request: web.Request) -> object:

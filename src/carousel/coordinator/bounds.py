@@ -48,6 +48,10 @@ def check_submissions(submissions: list[Submission], catalog: Catalog) -> None:
         raise BadInput(f"submit 1 to {MAX_TOGETHER} campaigns at a time")
     if len(submissions) > 1 and any(each.sample for each in submissions):
         raise BadInput("a sample is submitted by itself")
+    if any(each.first != submissions[0].first for each in submissions):
+        raise BadInput("give all the campaigns of one submission the same `first`")
+    if submissions[0].sample and submissions[0].first is not None:
+        raise BadInput("give either --sample or --first")
     for each in submissions:
         check_submission(each, catalog)
 

@@ -17,6 +17,7 @@ from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import SIGNATURE
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog.records import Phase
+from carousel.core.catalog.ties import head_of
 from carousel.errors import BadInput, Forbidden, Unavailable
 from carousel.net import http, security
 from carousel.protocol import commands as c
@@ -192,6 +193,10 @@ async def answer_repeat(leading: LeaderContext, command: c.Command) -> c.Outcome
         case c.ChangeTasks(verb="retry") | c.ChangeCampaign(verb="resume"):
             answer = leading.engine.answer_when_claims_bind
             return await leading.leader.ask(answer, command.campaign, outcome)
+        case c.Approve():
+            head = head_of(leading.catalog.campaign(command.campaign))
+            answer = leading.engine.answer_when_claims_bind
+            return await leading.leader.ask(answer, head.name, outcome)
     await leading.leader.confirm()
     return outcome
 

@@ -23,6 +23,7 @@ from carousel.coordinator import (
     steps,
     superseding,
     tables,
+    trials,
 )
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
@@ -285,6 +286,9 @@ async def submit(
             return [answer if each is submission else other for each in submissions]
         answers.append(answer)
         candidates.append(candidate)
+    for submission, candidate in zip(submissions, candidates, strict=True):
+        if submission.first is not None:
+            await trials.choose(leading.catalog, candidate, submission.first, candidates)
     await leading.leader.ask(leading.engine.submit_together, candidates)
     for answer, candidate in zip(answers, candidates, strict=True):
         news, record = answer.outcome.message, candidate.record

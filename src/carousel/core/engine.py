@@ -60,11 +60,13 @@ class Engine(Generic[S]):
         self._judge = Judge(context, self.scheduler.steps_behind)
         self.outputs = OutputKeeper(context)
         self._intake = Intake(context, self.scheduler)
-        self._controls = Controls(context, self.scheduler, self._intake, self.outputs.deliveries)
         self.outdated = OutdatedOutputs(context)
         self.corrections = Corrections(context, self.scheduler, self._intake, self.outdated)
         self._growth = Growth(context, self.scheduler, self._intake)
         self.redos = Redos(context, self.scheduler, self._intake)
+        self._controls = Controls(
+            context, self.scheduler, self._intake, self.outputs.deliveries, self.redos
+        )
         context.observers += [self.scheduler.applied, self.outputs.applied]
         context.observers.append(lambda record, _: self._intake.applied(record))
         self.signer, self.log_tails = self._intake.signer, LogTails(context)

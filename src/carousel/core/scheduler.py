@@ -14,6 +14,7 @@ from carousel.core.blocks.look import Observed
 from carousel.core.buffer.needs import needs_of
 from carousel.core.buffer.store import Copy, Store
 from carousel.core.catalog import records as r
+from carousel.core.catalog import trials
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
@@ -181,6 +182,7 @@ class Scheduler(Observed):
                 )
             then()
             return
+        tasks = tasks[~trials.awaits_approval(campaign, tasks)]
         self.replanner.retry(self.queues.all[campaign.id], tasks, then)
 
     def staged(self, files: NDArray[np.int32]) -> NDArray[np.int32]:
@@ -390,7 +392,7 @@ class Scheduler(Observed):
                 self.entrance.consider(queue)
             case r.TasksListed():
                 self.entrance.consider(self.queues.all[record.campaign])
-            case r.Closed():
+            case r.Closed() | r.Approved():
                 self._retire(self.queues.all[record.campaign])
             case r.TasksAdded():
                 self._tasks_added(self.queues.all[record.campaign])
@@ -535,7 +537,8 @@ class Scheduler(Observed):
             if queue.campaign.reads_tape:
                 self.media.forget(queue.campaign.tasks.inputs_of(tasks))
         self.workforce.recount()
-        self.queues.reopen(queue, tasks, suspect=record.cause is not r.Cause.PARENT)
+        is_suspect = ~trials.is_of_the_bulk(queue.campaign, tasks)  # which its failures mark
+        self.queues.reopen(queue, tasks, suspect=is_suspect & (record.cause is not r.Cause.PARENT))
         self.steering.roster.reopened(queue, tasks)
         self._relist([queue])
         if record.cause is r.Cause.LATER_SWEEP:

@@ -142,7 +142,7 @@ class _Rows:
         name, has_run_out = campaign.name, endings.has_run_out(campaign)
         owing = (catalog.campaign(it).root.supplies for it in catalog.site.sequels_owed)
         block = endings.forgotten_redo(campaign) if has_run_out or wait.state == "held" else None
-        if not block and has_run_out and delivery.left:
+        if not block and has_run_out and delivery.left and not campaign.facts.on_trial:
             kind = kinds.DELIVERY_LATE if delivery.alarms else kinds.DELIVERING
             kind = kinds.DELIVERY_REFUSED if delivery.is_refused else kind
             block = kind(name, left=delivery.trouble or delivery.left, cures=delivery.cures)
@@ -255,6 +255,6 @@ def _follow_redos(row: CampaignStatus, going: list[CampaignStatus], lead: Campai
         row.why = msgspec.structs.replace(lead.why, message=message)
 
 
-def _lateness(member: CampaignStatus) -> tuple[bool, bool, bool]:
+def _lateness(member: CampaignStatus) -> tuple[bool, ...]:
     state = member.pending or member.state
-    return state == "idle", state == "held", bool(member.pending)
+    return state == "idle", state == "held", member.why.limit == "approval", bool(member.pending)

@@ -84,6 +84,7 @@ class Submission(Strict, frozen=True, kw_only=True):
     table: Annotated[bytes, Meta(max_length=MAX_ENCLOSED_BYTES)] = b""  # or else a small one itself
     skip_unknown: bool = False
     sample: Annotated[int, Meta(ge=1)] | None = None  # only this many tasks, on few cartridges
+    first: int | str | None = None  # run so many tasks, or a part such as "1%", until approval
 
 
 class Submitted(View, kw_only=True):
@@ -125,6 +126,40 @@ class Counters(View, kw_only=True):
     outputs: int = 0
     sums: dict[str, int | Decimal] = {}  # exact. In JSON, one that is not whole is a string
     counted: dict[str, int] = {}  # how many of the outputs have each
+
+
+class TrialFailure(View, kw_only=True):
+    cause: str
+    attempts: int
+    tasks: int
+    task: str  # this and the log are of the latest
+    log_tail: str
+
+
+class TrialFigures(View, kw_only=True):
+    """One campaign's part in a trial. The sums are over its outputs that stand."""
+
+    name: str
+    revision: int
+    held: int
+    scale: float  # a sum, times this, estimates the whole campaign's
+    committed: int = 0
+    seconds: float = 0
+    most_seconds: float = 0
+    cpu_seconds: float = 0
+    peak_memory_bytes: int = 0
+    output_bytes: int = 0
+    most_output_bytes: int = 0
+    counters: dict[str, int | Decimal] = {}
+    failures: list[TrialFailure] = []  # since the trial last began anew
+
+
+class TrialReport(View, kw_only=True):
+    tasks: int  # these three are of the campaign at the head of the production
+    whole_tasks: int
+    cartridges: int
+    campaigns: list[TrialFigures] = []  # parents first
+    shortcomings: list[str] = []  # with any, approval takes `anyway`
 
 
 class DeliveriesQuery(Strict, frozen=True, kw_only=True):

@@ -220,6 +220,14 @@ class ChangeCampaign(Command, frozen=True, kw_only=True):
     leave_out: bool = False  # close it even if matching files cannot be taken in
 
 
+class Approve(Command, frozen=True, kw_only=True):
+    """End the trial of the production that this campaign belongs to."""
+
+    campaign: str
+    reason: Annotated[str, Meta(pattern=r"\S")]
+    anyway: bool = False  # even if tasks of the trial have no output
+
+
 class ChangeTasks(Command, frozen=True, kw_only=True):
     campaign: str
     verb: Literal["retry", "abandon", "defer"]
@@ -364,7 +372,7 @@ class TestHook(Command, frozen=True, kw_only=True):
 
 AnyCommand = (
     ChangeCampaign | ChangeTasks | Amend | Limit | HoldCartridge | DrainWorker | ChangeNode | Redo
-    | DeleteOutputs | Collect | SetGroup | RemoveGroup
+    | Approve | DeleteOutputs | Collect | SetGroup | RemoveGroup
     | IssueToken | RevokeToken | SetOwner | SetHook | RemoveHook | TestHook
 )  # fmt: skip
 

@@ -14,7 +14,7 @@ CampaignState = Literal[
 ]  # fmt: skip
 Limiter = Literal[
     "none", "drives", "slots", "buffer", "campaign", "held", "cartridge", "breaker", "outputs",
-    "owner", "delivery", "task", "parent",
+    "owner", "delivery", "task", "parent", "approval",
 ]  # fmt: skip
 ENDED = ("done", "cancelled")
 Ending = Literal["complete", "incomplete", "held"]

@@ -76,6 +76,11 @@ ROUTES_UNMATCHED = Kind(
 # Its owner has stopped it, or it has yet to start.
 PAUSED = Kind("owner", "it is paused", [_RESUME])
 SUSPENDED = Kind("owner", "it is suspended, and claims nothing", [_RESUME])
+APPROVAL = Held(
+    "approval",
+    "it has run the tasks of its trial, and waits for approval[ to run {tasks:#further task}]",
+    ["carousel trial {name}", "carousel approve {name} --reason TEXT"],
+)
 ASIDE = Kind("campaign", "other campaigns go first for a while")
 BARRIER = Kind(
     "buffer", "it starts once no earlier delete can take its files, and waits for {nodes}"

@@ -6,6 +6,7 @@ from carousel.core.blocks import attempts, endings, kinds, outputs, reads, steps
 from carousel.core.blocks.block import Block
 from carousel.core.blocks.look import Look
 from carousel.core.blocks.stalls import has_work, only_waits_to_store
+from carousel.core.catalog import trials
 from carousel.core.catalog.account import is_final
 from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskState
@@ -40,6 +41,20 @@ def _note_yielding(look: Look, block: Block) -> None:
         block.sure = False
     elif None in lefts and block.kind is kinds.SHARER_STANDS:
         block.besides(kinds.MAY_YIELD(""))
+
+
+def _by_trial(look: Look, queue: TaskQueue) -> Block | None:
+    """Return the block of a head that has nothing to run before approval. Its steps wait for it."""
+    head = queue.campaign
+    if not head.facts.on_trial:
+        return None
+    members = [member for root in trials.production(head) for member in root.family]
+    if pending := [block for it in members for block in endings.half_redone(it, look.now)]:
+        return pending[0]
+    if queue.open_tasks or (head.active and look.recall.is_queued(queue)):
+        return None
+    block = kinds.APPROVAL(head.name, tasks=head.facts.counts[TaskState.DEFERRED] or None)
+    return attempts.held_tasks(look, queue, stops=True).besides(block) if queue.held else block
 
 
 def _by_ending(look: Look, queue: TaskQueue) -> Block | None:
@@ -111,7 +126,7 @@ _IGNORE_CLAIMS = (
     kinds.BEHIND_OTHERS,
     kinds.GRIDLOCK,
 )
-_FIRST: list[Finder] = [_by_ending, reads.by_barrier, _by_phase, attempts.by_retries]
+_FIRST: list[Finder] = [_by_trial, _by_ending, reads.by_barrier, _by_phase, attempts.by_retries]
 _STARTS: list[Finder] = [
     attempts.by_hung,
     attempts.by_usual_list,

@@ -7,13 +7,16 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from carousel.core.campaigns import outdated
+from carousel.core.campaigns import outdated, trials
 from carousel.core.campaigns.intake import Intake
+from carousel.core.campaigns.redo import Redos
 from carousel.core.campaigns.revisions import revision_for
 from carousel.core.campaigns.settings import check_amendment, reconfigure
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.ties import head_of
+from carousel.core.catalog.trials import awaits_approval
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.collection import collect
 from carousel.core.outputs.delivery import Deliveries
@@ -51,14 +54,20 @@ class _Change:
     tasks: int = 0
     withdrawn: NDArray[np.int32] | None = None  # an input for each claim that ends
     reopened: Tasks = field(default_factory=lambda: np.zeros(0, np.int32))
+    tries_again: Campaign | None = None  # its trial runs again
 
 
 class Controls:
     def __init__(
-        self, context: Context, scheduler: Scheduling, intake: Intake, deliveries: Deliveries
+        self,
+        context: Context,
+        scheduler: Scheduling,
+        intake: Intake,
+        deliveries: Deliveries,
+        redos: Redos,
     ) -> None:
         self._context, self._scheduler, self._intake = context, scheduler, intake
-        self._catalog, self._deliveries = context.catalog, deliveries
+        self._catalog, self._deliveries, self._redos = context.catalog, deliveries, redos
 
     def command(self, request: int, command: c.Command, tasks: Tasks | None) -> None:
         context = self._context
@@ -90,7 +99,12 @@ class Controls:
             self._intake.signer.will_answer(outcome)
             for record in change.records:
                 context.record(record)
+            if change.tries_again:
+                trials.run_again(context, self._scheduler, self._redos, change.tries_again)
         match command:
+            case c.Approve(dry_run=False):
+                head = head_of(self._catalog.campaign(command.campaign))
+                self._retry(request, head, change, outcome)
             case c.ChangeCampaign(verb="resume", dry_run=False):
                 campaign = self._catalog.campaign(command.campaign)
                 self._intake.answer_when_settled(request, campaign, outcome)
@@ -103,7 +117,7 @@ class Controls:
         def as_things_stand() -> Outcome:
             if waiting := int(np.count_nonzero(campaign.state[tasks] == TaskState.DEFERRED)):
                 message = (
-                    f"{count(len(tasks), 'task')} of {campaign.name} will run again; "
+                    f"{count(len(tasks), 'task')} of {campaign.name} will run; "
                     f"{waiting:,} must wait for room in the buffer, and are deferred until then"
                 )
                 return replace(outcome, message=message)
@@ -132,6 +146,8 @@ class Controls:
                 return self._change_campaign(self._catalog.campaign(command.campaign), command.verb)
             case c.ChangeTasks():
                 return self._change_tasks(self._live(command.campaign), command.verb, tasks)
+            case c.Approve():
+                return self._approve(self._live(command.campaign), command.anyway)
             case c.Amend():
                 return self._amend(command)
             case c.Collect():
@@ -170,6 +186,20 @@ class Controls:
             raise Conflict(f"{name} was cancelled: submit what is left of it under a new name")
         return campaign
 
+    def _approve(self, campaign: Campaign, anyway: bool) -> _Change:
+        head = self._live(head_of(campaign).name)
+        if not head.facts.declared.first:
+            raise Conflict(f"{head.name} was submitted without --first, and needs no approval")
+        if not head.on_trial:
+            return _Change(f"{head.name} has been approved", [])
+        trials.check_approval(head, anyway=anyway)
+        tasks = trials.deferred_tasks(head)
+        what = (
+            f"{head.name} is approved, with its steps: {count(len(tasks), 'further task')} will "
+            "run, and the trial's outputs count"
+        )
+        return _Change(what, [r.Approved(self._context.now, head.id)], len(tasks), reopened=tasks)
+
     def _change_campaign(self, campaign: Campaign, verb: str) -> _Change:
         now, facts, name = self._context.now, campaign.facts, campaign.name
         accepts = verb == "resume" and (
@@ -203,7 +233,9 @@ class Controls:
             return _Change(f"{name} has finished", [])
         withdrawn = campaign.claimed_inputs() if campaign.active else np.zeros(0, np.int32)
         what = f"{name} is {phase.name.lower()}"
-        records = move(phase, facts.phase != phase)
+        records = trials.withhold_for_good(now, campaign) if verb == "cancel" else []
+        what += ", and the outputs of its trial will not be delivered" * bool(records)
+        records += move(phase, facts.phase != phase)
         if verb == "cancel" and campaign.step and (supplier := campaign.step.supplier):
             for member in (member for member in supplier.family if not member.ended):
                 records.append(r.PhaseChanged(now, member.id, phase, self._context.next_id))
@@ -222,6 +254,10 @@ class Controls:
             if verb == "abandon":  # one that was abandoned with its parent's still claims outputs
                 chosen |= campaign.follows(named)
             tasks = np.unique(named[chosen])
+        if verb == "retry" and campaign.on_trial:
+            tasks = tasks[~awaits_approval(campaign, tasks)]
+            if not len(tasks):
+                return _Change(f"no task of the trial of {campaign.name} is held or deferred", [])
         if not len(tasks):
             states = " or ".join(s.name.lower() for s in (by_default if named is None else by_name))
             which = f"no task of {campaign.name}" if named is None else "none of these tasks"
@@ -266,7 +302,15 @@ class Controls:
         records = [record for change in changes for record in change.records]
         what = [change.what for change in changes]
         what += [f"its command is `{shell.shown(words)}`"] if words else []
-        return _Change("; ".join(what), records)
+        change = _Change("; ".join(what), records)
+        campaign = self._catalog.campaign(amend.campaign)
+        if campaign.on_trial and records and (words or amend.settings):
+            if campaign is not campaign.root:
+                raise Conflict(f"{campaign.name} is part of a trial: amend {campaign.root.name}")
+            if campaign.facts.phase != Phase.CANCELLED:
+                change.what += trials.in_words(campaign, records)
+                change.tries_again = campaign
+        return change
 
     def _amend_work(self, campaign: Campaign, amend: c.Amend, revised: bool) -> _Change:
         """If it is `revised`, the same amendment's settings make a revision, and name it."""

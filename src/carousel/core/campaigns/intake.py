@@ -326,6 +326,10 @@ class Intake:
             raise Conflict(f"a campaign named {name!r} exists with other {what}: {advice}")
         if campaign.facts.phase == r.Phase.CANCELLED:
             raise Conflict(f"{name} was submitted before and cancelled: use a new name")
+        if record.first and not campaign.facts.on_trial:
+            raise Conflict(f"{name} is past any trial: leave out --first, or use a new name")
+        if campaign.facts.on_trial and not record.first:
+            raise Conflict(f"{name} is on trial: give --first again, or `carousel approve {name}`")
         return campaign
 
     def _check(
@@ -388,6 +392,8 @@ def _repeated(campaign: Campaign) -> Outcome:
 
 def _accepted(campaign: Campaign, together_with: Collection[str] = ()) -> Outcome:
     message = f"{campaign.name} is accepted, with {count(campaign.tasks.count, 'task')}"
+    if first := campaign.facts.declared.first:
+        message += f", of which {len(r.unpack(first)):,} run before approval"
     if campaign.step:
         message = _accepted_step(campaign, campaign.step.parent, together_with)
     return Outcome(changed=True, message=message, tasks=campaign.tasks.count)

@@ -59,7 +59,8 @@ class Preemption:
 
     def swept(self, queue: TaskQueue) -> bool:
         """Tasks get one later sweep. Those that fail in it too wait for their owner."""
-        return queue.campaign.facts.swept and queue.id not in self._entrance.retried
+        is_barred = queue.campaign.facts.swept or queue.campaign.on_trial
+        return is_barred and queue.id not in self._entrance.retried
 
     def owes_a_sweep(self, queue: TaskQueue) -> bool:
         """Say whether it has deferred tasks that will run unasked."""
@@ -106,9 +107,9 @@ class Preemption:
 
     def _consider_later_sweep(self, queue: TaskQueue) -> None:
         """The sweep is over once the campaigns that were in it have read all that they can."""
-        if queue.open_tasks or queue.stalled or queue.campaign.facts.swept:
-            return
         campaign = queue.campaign
+        if queue.open_tasks or queue.stalled or campaign.facts.swept or campaign.on_trial:
+            return
         if campaign.step and campaign.follows(campaign.state == TaskState.DEFERRED).all():
             self.sweep_begun(queue)  # they need none, since they come back with the parent's
             return

@@ -347,7 +347,9 @@ class Redos:
         """Of the linked campaign, as things stand."""
         parent, model = self._parent(redo), self._models(redo, parts)[0]
         own = redo if parent.name == redo.campaign else replace(redo, command=None)
-        group = self._catalog.group_of(parent)
+        group, there = self._catalog.group_of(parent), parent.destination
+        if there and parent.on_trial:  # its outputs will be the first, and lie among the others
+            there = replace(there, path=there.path.replace("{campaign}", parent.root.name))
         return replace(
             model.spec,
             name=redo.name,
@@ -356,8 +358,7 @@ class Redos:
             # What one redo was told may go is no word on the outputs of the others.
             intermediate=model.spec.intermediate and parent.spec.intermediate,
             discard_unread=model.spec.discard_unread and parent.spec.discard_unread,
-            destination=parent.destination
-            and replace(parent.destination, replace_superseded=False),
+            destination=there and replace(there, replace_superseded=False),
         )
 
     def forecast(self, redo: Redo, parts: Sequence[Part]) -> Outcome:

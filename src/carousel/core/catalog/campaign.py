@@ -136,6 +136,9 @@ class Facts(msgspec.Struct, weakref=True):
     dataset_editions: list[tuple[int, int]] = []
     matched_routes: list[str] = []  # of a root: the patterns of all its RoutesMatched
     on_hold: CampaignHeld | None = None
+    on_trial: bool = False  # of a head with `first` tasks, until it is approved or cancelled
+    # Rows below this replace no output that was delivered: they were added in a trial, if at all.
+    replacing_from: int = 0
 
 
 class Campaign:
@@ -222,7 +225,12 @@ class Campaign:
         """No task of it may yet commit, and it will get no more."""
         if self.facts.phase == Phase.CANCELLED:
             return True
-        return not (self.unfinished or self.facts.growing or self.waiting)
+        return not (self.unfinished or self.facts.growing or self.waiting or self.facts.on_trial)
+
+    @property
+    def on_trial(self) -> bool:
+        """Whether the production that it belongs to has yet to be approved."""
+        return self.step.parent.on_trial if self.step else self.root.facts.on_trial
 
     @property
     def mean_output_bytes(self) -> float:

@@ -69,7 +69,7 @@ def peak_bytes(facts: Facts) -> int:
 
 def _is_final(facts: Facts) -> bool:
     """Say whether none of its tasks can ever run again."""
-    done = facts.settled and not any(facts.counts[: TaskState.COMMITTED])
+    done = facts.settled and not (any(facts.counts[: TaskState.COMMITTED]) or facts.on_trial)
     return done or facts.phase == Phase.CANCELLED
 
 

@@ -19,6 +19,7 @@ from carousel.core.catalog import (
     node_changes,
     notes,
     outputs,
+    trials,
 )
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, FileBatch, TaskBatch, extended
@@ -82,6 +83,7 @@ class Catalog:
             r.TasksAdded: self._tasks_added,
             r.Searched: lambda it: self.campaigns[it.campaign].note_search(it.version),
             r.Closed: self._closed,
+            r.Approved: lambda it: trials.approve(self.campaigns[it.campaign], it),
             r.TasksFormed: self._tasks_formed,
             r.TasksRepeated: self._tasks_repeated,
             r.Growing: self._growing,
@@ -343,6 +345,7 @@ class Catalog:
         facts.floor = self.site.restored_floor
         facts.sent = {facts.revisions[0]: record.spec.sent} if record.spec.sent else {}
         history.decided(campaign := self.add_campaign(facts, tasks), record, "submitted")
+        trials.begin(campaign)
         self.site.hooks.reopened(campaign.root.name)
 
     def _tasks_listed(self, record: r.TasksListed) -> None:
@@ -394,6 +397,7 @@ class Catalog:
 
     def _tasks_repeated(self, record: r.TasksRepeated) -> None:
         (campaign, step), tasks = self._step(record.campaign), r.unpack(record.tasks)
+        trials.note_repeat(campaign)
         step.repeat(step.key.values[tasks])
         campaign.facts.input_bytes += self.files.bytes_of(campaign.tasks.inputs_of(tasks))
         self.site.hooks.reopened(campaign.name)
@@ -440,6 +444,7 @@ class Catalog:
         facts, was_active = campaign.facts, campaign.active
         self._remember_split(campaign)
         facts.phase = record.phase
+        facts.on_trial &= record.phase != r.Phase.CANCELLED
         history.decided(campaign, record, record.phase.name.lower())
         if campaign.active == was_active:
             return None

@@ -61,7 +61,7 @@ class Courier:
         self._bare: set[int] = set()  # nodes that miss a share: only the first report counts
         self._outages = 0  # that have begun. One at a route fails no manifest, so they count here
         self._reading = self._closed = False
-        self._withheld = unvouched(campaign)  # it then takes nothing in hand
+        self._withheld = unvouched(campaign) or campaign.on_trial  # it then takes nothing in hand
         self._refusals = np.zeros(0, np.bool_)
         self._lost: set[int] = set()  # tasks whose output is only to be looked for there
         self._not_there: set[int] = set()  # those that have been, in vain
@@ -126,8 +126,8 @@ class Courier:
             self.sweep_soon()
 
     def review_hold(self) -> None:
-        """A restore's hold on the campaign may have begun or ended."""
-        self._withheld, self._sweep_at = unvouched(self.campaign), None
+        """The hold of a restore, or of a trial, may have begun or ended."""
+        self._withheld, self._sweep_at = unvouched(self.campaign) or self.campaign.on_trial, None
         self.sweep_in(0)
 
     def sweep_soon(self) -> None:

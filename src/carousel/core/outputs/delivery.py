@@ -173,7 +173,7 @@ class Deliveries:
             self._reopen(new.step.parent if new.step else new.root)
         elif isinstance(record, r.DestinationChanged | r.FolderReplaced):
             self._open(campaigns[record.campaign])
-        elif isinstance(record, r.OutputsAccepted | r.ManifestsRead | r.RedoForgotten):
+        elif isinstance(record, r.OutputsAccepted | r.ManifestsRead | r.RedoForgotten | r.Approved):
             for member in _with_all_made_from(campaigns[record.campaign]):
                 if member.id in couriers:
                     couriers[member.id].review_hold()
@@ -318,6 +318,9 @@ class Deliveries:
         context, campaign, url = self._context, courier.campaign, courier.destination.url
         if campaign.manifests_unread:
             return f"after the restore, its manifests at {url} have yet to be read", False
+        if campaign.on_trial and courier.owed:
+            outputs = count(courier.owed, "output")
+            return f"{outputs} will go to {url} after `carousel approve {campaign.root.name}`", True
         gone, refused_and_gone = courier.without_a_copy(Need.MISSING)
         stranded, refused_and_stranded = courier.without_a_copy(Need.STRANDED)
         if not (sendable := courier.owed - gone + (gone and courier.unsought())):

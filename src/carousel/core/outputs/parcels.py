@@ -31,11 +31,12 @@ def _remade(campaign: Campaign, tasks: Tasks, template: str) -> NDArray[np.bool_
     """Tell which of these outputs the template might give the paths of an earlier one."""
     if is_unique(template):
         return np.zeros(len(tasks), np.bool_)
+    is_later = np.asarray(tasks >= campaign.facts.replacing_from)
     if not (step := campaign.step):
-        return np.full(len(tasks), campaign is not campaign.root and "{campaign}" not in template)
+        return is_later & (campaign is not campaign.root and "{campaign}" not in template)
     if "{task}" in template:  # the heirs of a dissolved task have new names
-        return np.asarray(step.previous.values[tasks] != NONE)
-    return np.asarray(tasks >= step.first_repeat)
+        return np.asarray(is_later & (step.previous.values[tasks] != NONE))
+    return is_later & (tasks >= step.first_repeat)
 
 
 def _may_detour(campaign: Campaign, template: str) -> bool:

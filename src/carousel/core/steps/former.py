@@ -264,11 +264,22 @@ class Former:
             self._finish(list(self._groups))
         elif self._groups:
             self._finish(self._complete(last))
+            if campaign.on_trial and self.may_cut and self._has_all_of_the_trial():
+                for span in list(self._groups):
+                    self._close(span, CUT)
         if last and self._split:
             self._split = []
         self._record()
         if self._full or (last and not self._groups):
             context.record(r.Growing(context.now, campaign.id, False))
+
+    def _has_all_of_the_trial(self) -> bool:
+        """Say whether no further output will come before approval, and each has been looked at."""
+        makers = self._step.parent.family
+        if any(it.facts.counts[TaskState.OPEN] or it.facts.half_redone for it in makers):
+            return False
+        is_idle = self.caught_up and not (self.indexing or (self._groups and self._stirred))
+        return is_idle and (not self._above or self._above._has_all_of_the_trial())
 
     def _take_in(self) -> None:
         arrived, self._arrived = np.fromiter(dict.fromkeys(self._arrived), np.int32), []

@@ -437,5 +437,5 @@ def _families(roots: Iterable[Campaign]) -> set[Campaign]:
 
 _CHANGES = (
     r.PhaseChanged | r.TasksChanged | r.TasksRepeated | r.Growing | r.OutputsDeleted
-    | r.DestinationChanged | r.Reconfigured | r.Closed | r.TasksAdded
+    | r.DestinationChanged | r.Reconfigured | r.Closed | r.TasksAdded | r.Approved
 )  # fmt: skip

@@ -451,7 +451,7 @@ class TaskQueues:
         self.note_trouble(queue)
         self._unweighed.add(queue)
 
-    def reopen(self, queue: TaskQueue, tasks: Ints, *, suspect: bool = True) -> None:
+    def reopen(self, queue: TaskQueue, tasks: Ints, *, suspect: Flags | bool = True) -> None:
         queue.missing.clear()
         queue.suspect[tasks] |= suspect
         if queue.campaign.reads_tape:  # or else its feeder queues them

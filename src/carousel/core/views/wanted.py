@@ -88,7 +88,7 @@ def _returns_with_a_worker(queue: TaskQueue) -> bool:
     if queue.slots or facts.paused:
         return False
     if queue.live and facts.counts[TaskState.DEFERRED]:
-        return not facts.swept or bool(queue.campaign.retried().any())
+        return not (facts.swept or queue.campaign.on_trial) or bool(queue.campaign.retried().any())
     return facts.phase == Phase.ASIDE
 
 

@@ -12,6 +12,7 @@ const LIMITS = {
   held: "Held tasks",
   cartridge: "A cartridge",
   breaker: "Failures",
+  approval: "Approval",
   outputs: "Output area",
   delivery: "Delivery",
   task: "A task",

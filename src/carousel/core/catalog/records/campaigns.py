@@ -46,6 +46,7 @@ class Declared(Record):
     # Of a root: the `Datasets.edition` that it goes by. Without one, it follows each correction.
     dataset_edition: int | None = None
     leases_mixed: bool = False  # it is external, and some task has no single dataset
+    first: bytes = b""  # the sorted tasks of its trial, if it is to have one: see catalog/trials.py
 
     def arity_under(self, spec: CampaignSpec) -> Arity:
         """For a root with these settings. A step's follows from its rules, which may be amended."""
@@ -84,6 +85,12 @@ class Searched(Record):
 
 class Closed(Record):
     """The campaign lists no more tasks."""
+
+    campaign: int
+
+
+class Approved(Record):
+    """The trial of this campaign, and of its steps, is over."""
 
     campaign: int
 
@@ -194,6 +201,7 @@ AnyCampaignsRecord = (
     | TasksAdded
     | Searched
     | Closed
+    | Approved
     | TasksFormed
     | TasksRepeated
     | InputsResized

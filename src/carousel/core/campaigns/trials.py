@@ -1,0 +1,77 @@
+"""What `approve`, `amend` and `cancel` do to a production on trial: see catalog/trials.py."""
+
+from itertools import count
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel import units
+from carousel.core.campaigns.redo import Redos
+from carousel.core.catalog import records as r
+from carousel.core.catalog import trials
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.context import Context, Scheduling
+from carousel.core.outputs.redirect import change_destination
+from carousel.errors import Conflict
+from carousel.protocol.commands import DestinationChange, Redo
+
+
+def check_approval(head: Campaign, *, anyway: bool) -> None:
+    """Raise Conflict unless the production may be approved now."""
+    for root in trials.production(head):
+        if any(member.facts.half_redone for member in root.family):
+            raise Conflict(f"the trial of {root.name} is about to run again: approve it after that")
+    if not anyway and (found := trials.shortcomings(head)):
+        raise Conflict(
+            f"{'; '.join(found)}. `carousel trial {head.name}` waits for the trial and shows its "
+            "failures. To approve it as it is, give --anyway"
+        )
+
+
+def deferred_tasks(head: Campaign) -> NDArray[np.int32]:
+    return np.flatnonzero(head.state == int(TaskState.DEFERRED)).astype(np.int32)
+
+
+def withhold_for_good(now: float, cancelled: Campaign) -> list[r.Record]:
+    """Return the records that keep a cancelled campaign's unapproved outputs from delivery."""
+    if not cancelled.on_trial or cancelled is not cancelled.root:
+        return []
+    roots, removal = trials.production(cancelled), DestinationChange(remove=True)
+    return [it for root in roots for it in change_destination(now, root, removal)[1]]
+
+
+def run_again(context: Context, scheduler: Scheduling, redos: Redos, root: Campaign) -> None:
+    """Redo what earlier revisions have made in the trial, and retry its tasks that have failed.
+
+    The redos only withdraw their revisions here. Any leader finishes them.
+    """
+    earlier = {n for it in root.family for n in it.revisions if n not in it.facts.withdrawn}
+    for revision in sorted(earlier - {root.revision}):
+        redo = Redo(campaign=root.name, name=_free_name(context, redos, root), revision=revision)
+        redos.withdraw(redo)
+        if redo not in redos.unfinished():  # the revision has no output
+            redos.spare(context.now, redo, 0)
+    for member in root.family:
+        if member.facts.phase != Phase.CANCELLED and len(failed := _failed_tasks(member)):
+            scheduler.retry(member, failed, lambda: None)
+
+
+def in_words(root: Campaign, records: list[r.Record]) -> str:
+    """Say what `run_again` does after an amendment with these records."""
+    if any(isinstance(it, r.Amended) and it.command for it in records):
+        return "; its trial runs again"
+    failed = sum(len(_failed_tasks(member)) for member in root.family)
+    return f"; its trial runs {units.count(failed, 'failed task')} again" * bool(failed)
+
+
+def _failed_tasks(member: Campaign) -> NDArray[np.int32]:
+    has_failed = np.isin(member.state, (TaskState.HELD, TaskState.DEFERRED), kind="table")
+    rows = np.flatnonzero(has_failed & ~member.follows()).astype(np.int32)
+    return rows[~trials.awaits_approval(member, rows)]
+
+
+def _free_name(context: Context, redos: Redos, root: Campaign) -> str:
+    taken = {it.name for it in redos.unfinished()} | {it.name for it in root.facts.redone_as}
+    names = (f"{root.name[:48]}.trial-{n}" for n in count(2))
+    return next(it for it in names if it not in taken and it not in context.catalog.campaign_ids)

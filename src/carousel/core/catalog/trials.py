@@ -1,0 +1,80 @@
+"""A production on trial runs only its head's `first` tasks, and delivers nothing, until approval.
+
+The head's other tasks are DEFERRED, and get no later sweep. The head does not end, so its steps
+wait for further outputs as they do behind held tasks. See journal/trial-and-approval.md.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from carousel.core.catalog import history
+from carousel.core.catalog import records as r
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Phase, TaskFlag, TaskState
+from carousel.core.catalog.steps import Ints, any_in_runs
+from carousel.units import count
+
+NO_ROW = 2**31
+
+
+def begin(campaign: Campaign) -> None:
+    """Defer the tasks of a new campaign that are not part of its production's trial."""
+    campaign.facts.on_trial = bool(campaign.facts.declared.first)
+    if campaign.on_trial and campaign is not campaign.root:
+        campaign.facts.replacing_from = NO_ROW
+    elif campaign.on_trial:
+        rows = np.flatnonzero(awaits_approval(campaign, np.arange(campaign.tasks.count)))
+        campaign.state[rows] = TaskState.DEFERRED
+        campaign.flags[rows] = TaskFlag.FOLLOWS if campaign.step else 0
+        campaign.facts.counts[TaskState.OPEN] -= len(rows)
+        campaign.facts.counts[TaskState.DEFERRED] += len(rows)
+        campaign.touch(rows)
+
+
+def note_repeat(step: Campaign) -> None:
+    """The step is about to get rows for tasks that run again."""
+    if step.on_trial:
+        step.facts.replacing_from = NO_ROW
+    elif step.facts.replacing_from == NO_ROW:
+        step.facts.replacing_from = step.tasks.count
+
+
+def approve(head: Campaign, record: r.Approved) -> None:
+    head.facts.on_trial = False
+    history.decided(head, record, "approved")
+
+
+def awaits_approval(campaign: Campaign, rows: Ints) -> NDArray[np.bool_]:
+    """Say which of these tasks may have no claims, since they are not part of the trial."""
+    if not (campaign.on_trial and campaign.reads_tape and len(rows)):
+        return np.zeros(len(rows), np.bool_)
+    if step := campaign.step:
+        sources, counts = step.sources_of(step.key.values[rows])  # a key is also the first row
+        return any_in_runs(awaits_approval(step.parent, sources), counts)
+    return is_of_the_bulk(campaign, rows)
+
+
+def is_of_the_bulk(campaign: Campaign, rows: Ints) -> NDArray[np.bool_]:
+    """Say which of these tasks were left out of a trial that the campaign has, or has had."""
+    if not (first := campaign.facts.declared.first):
+        return np.zeros(len(rows), np.bool_)
+    return np.isin(rows, r.unpack(first), invert=True)
+
+
+def production(root: Campaign) -> list[Campaign]:
+    """Return this root and all the steps below it that are not cancelled, parents first."""
+    below = [step for reader in root.readers for step in production(reader)]
+    return [root] * (root.facts.phase != Phase.CANCELLED) + below
+
+
+def shortcomings(head: Campaign) -> list[str]:
+    """Say what speaks against approval, as far as the catalog can tell."""
+    found = []
+    for root in (it for it in production(head) if not it.is_sample):
+        states = root.versions.states(keys := np.arange(root.versions.count, dtype=np.int32))
+        states = states[~awaits_approval(root, root.step.row.values if root.step else keys)]
+        if left := int(np.count_nonzero(states < TaskState.ABANDONED)):
+            found.append(f"{root.name} has {count(left, 'task')} of the trial with no output")
+        elif TaskState.COMMITTED not in states:
+            found.append(f"{root.name} has committed no task")
+    return found

@@ -1,0 +1,48 @@
+"""Seeded trials of approvals. `bench/trials.py 1 --approvals --first SEED` runs one again."""
+
+from collections import Counter
+
+import pytest
+
+from carousel.core.campaigns import trials
+from carousel.core.campaigns.preemption import Preemption
+from carousel.core.outputs.courier import Courier
+from tests.trials.approvals import ApprovalTrial
+from tests.trials.checks import Violation
+
+
+@pytest.mark.parametrize("first", range(0, 12, 4))
+def test_a_production_waits_for_approval_under_faults(first):
+    seen = sum((ApprovalTrial(seed).run() for seed in range(first, first + 4)), Counter())
+    assert seen["Approved"] and seen["trials at rest"] and seen["approved after amend"]
+
+
+def the_bulk_gets_a_later_sweep(patch):
+    def consider(self, queue):
+        if not queue.open_tasks:
+            self._entrance.sweep_again(queue)
+
+    patch.setattr(Preemption, "_consider_later_sweep", consider)
+
+
+def couriers_do_not_wait(patch):
+    patch.setattr(Courier, "_withheld", property(lambda _: False, lambda *_: None), raising=False)
+
+
+def amend_runs_no_trial(patch):
+    patch.setattr(trials, "run_again", lambda *_: None)
+
+
+@pytest.mark.parametrize(
+    ("plant", "rule"),
+    [
+        (the_bulk_gets_a_later_sweep, "claim before approval"),
+        (couriers_do_not_wait, "delivered before approval"),
+        (amend_runs_no_trial, "an amended release was approved"),
+    ],
+)
+def test_a_planted_bug_is_caught(monkeypatch, plant, rule):
+    plant(monkeypatch)
+    with pytest.raises(Violation, match=rule):
+        for seed in range(12):
+            ApprovalTrial(seed).run()
