@@ -18,7 +18,7 @@ LAYERS = [
     "eventlog", "locality", "protocol", "core", "inputs", "config", "own_files", "net", "web",
     "consensus", "coordinator", "storage", "tape", "worker", "client", "pilots", "site", "sim",
     "rehearsal", "demo", "cli",
-    "__main__",
+    "__main__", "xarray_backend",
 ]  # fmt: skip
 
 

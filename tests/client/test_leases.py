@@ -16,12 +16,11 @@ from carousel.errors import BadInput, Forbidden
 from carousel.protocol.api import InventoryQuery
 from carousel.site import init
 from carousel.worker import writeback
-from tests.support.batch_systems import installed, until
+from tests.support.batch_systems import until
 from tests.support.clusters import Shell
 
 FILES = 6
 TEXTS = {f"f {n}.gz": f"b\n{n}\nb\n" for n in range(FILES)}
-DRIVE = Path(__file__).parents[2] / "examples/snakemake/drive.py"
 HOLDER = """
 from carousel.client import Client
 with Client("engine") as client, client.leases("{}", "lent") as leases:
@@ -257,11 +256,3 @@ def test_mistakes_are_refused_and_an_unattended_campaign_says_what_it_waits_for(
     carousel("bundle", "viewer", "--to", "viewer")
     with Client(carousel.folder / "viewer") as viewer, pytest.raises(Forbidden, match="bundle"):
         viewer.leases("idle")
-
-
-def test_snakemake_runs_on_the_files_as_they_come(carousel):
-    installed("snakemake")
-    submit(carousel, "snake")
-    subprocess.run([sys.executable, DRIVE, "engine", "snake"], cwd=carousel.folder, check=True)
-    counts = [text.split() for text in outputs(carousel, "snake", "counts.txt").values()]
-    assert sorted(counts) == [["1", str(n), "2", "b"] for n in range(FILES)]

@@ -2,7 +2,6 @@
 
 import signal
 import sys
-import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -56,10 +55,10 @@ def get(
 ) -> None:
     """Recall files from tape into a folder, and check each. Run it again to go on."""
     from carousel.cli.progress import Bars
-    from carousel.client.downloads import summary
+    from carousel.client.downloads import progress_line, summary
 
     def watch(so_far: "Downloaded") -> None:
-        bars.show("get", so_far.done_bytes, so_far.bytes, f"{summary(so_far)}, {_wait(so_far)}")
+        bars.show("get", so_far.done_bytes, so_far.bytes, progress_line(so_far))
         if so_far.request:
             bars.tell_if_lasting(so_far.request)
 
@@ -75,14 +74,6 @@ def get(
     common.emit(result, as_json, text)
     if result.failed:
         raise typer.Exit(common.Exit.INCOMPLETE)
-
-
-def _wait(so_far: "Downloaded") -> str:
-    if not (request := so_far.request):
-        return "waiting for the cluster"
-    if request.forecast_at:
-        return f"about {units.duration(max(request.forecast_at - time.time(), 1))} left"
-    return request.no_forecast or request.why.message
 
 
 def register(app: typer.Typer) -> None:

@@ -65,7 +65,8 @@ class Download:
         self._wanted: dict[str, Entry] = {}  # by name, until each has arrived or failed
         self._made: set[str] = set()  # folders
         self._lanes = asyncio.Semaphore(LARGE_AT_ONCE)
-        self._over: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._over = asyncio.Event()  # no file is wanted, or there is a fault
+        self._fault: Exception | None = None
 
     def path_of(self, name: str) -> str:
         return local_path(self._folder, name)
@@ -137,7 +138,9 @@ class Download:
             await client.wait([name], None, tell)
 
         async def until_over() -> None:
-            await asyncio.shield(self._over)
+            await self._over.wait()
+            if self._fault:
+                raise self._fault
 
         try:
             result.requests.append(name)
@@ -186,10 +189,11 @@ class Download:
             except CarouselError as error:
                 draft.unlink(missing_ok=True)
                 raise NoResult("input", f"input {error.code}", str(error)) from error
-            except OSError as error:  # a full disk, say, which the next file would meet too
-                error.filename = self.path_of(entry.name)
-                if not self._over.done():
-                    self._over.set_exception(error)
+            except Exception as error:  # a full disk, say, which the next file would meet too
+                if isinstance(error, OSError):
+                    error.filename = self.path_of(entry.name)
+                self._fault = self._fault or error
+                self._over.set()
                 await asyncio.Future()
 
         async def again(_: object) -> Stored:
@@ -228,8 +232,8 @@ class Download:
             result.done += 1
             result.done_bytes += entry.size
         self._arrived(entry.name, error)
-        if not (self._wanted or self._over.done()):
-            self._over.set_result(None)
+        if not self._wanted:
+            self._over.set()
 
 
 def local_path(folder: Path, name: str) -> str:
@@ -240,6 +244,17 @@ def local_path(folder: Path, name: str) -> str:
 def summary(result: Downloaded) -> str:
     text = f"{result.done:,} of {units.count(result.files, 'file')}"
     return f"{text}, {units.size(result.done_bytes)} of {units.size(result.bytes)}"
+
+
+def progress_line(so_far: Downloaded) -> str:
+    """Return the summary, with the expected wait or the reason why none is known."""
+    if not (request := so_far.request):
+        wait = "waiting for the cluster"
+    elif request.forecast_at:
+        wait = f"about {units.duration(max(request.forecast_at - time.time(), 1))} left"
+    else:
+        wait = request.no_forecast or request.why.message
+    return f"{summary(so_far)}, {wait}"
 
 
 def _version(entry: Entry) -> str:
