@@ -70,7 +70,7 @@ def test_a_campaign_over_its_window_whose_debt_the_guard_refuses_is_rescued():
     site.until(lambda: not site.catalog.campaign(healthy).unfinished, within_s=8_000)
 
 
-@pytest.mark.parametrize("seed", [6, 29, 45, 105, 151, 228])
+@pytest.mark.parametrize("seed", [6, 29, 45, 105, 151, 228, 330, 346])
 def test_a_healthy_campaign_finishes_though_sick_ones_hold_half_the_buffer(seed):
     site, healthy, _ = sick_site(Random(seed))
     site.until(lambda: not site.catalog.campaign(healthy).unfinished, within_s=8_000)

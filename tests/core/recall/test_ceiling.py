@@ -4,7 +4,6 @@ from random import Random
 
 import pytest
 
-from tests.support.expected_failures import known
 from tests.support.scheduler import Site, each, groups, tidy
 
 FILES = 3_000
@@ -33,16 +32,39 @@ def test_the_ceiling_spares_a_campaign_that_has_left_no_stakes():
     site.until(lambda: site.fates["new", "committed"] == 40, within_s=1_500)
 
 
-@pytest.mark.parametrize("count", [11, pytest.param(16, marks=known("pins stop at half the cap"))])
-def test_requests_get_room_past_the_ceiling(count):
-    site = clogged_site(count)
-    assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(count))
+def test_requests_get_room_past_the_ceiling():
+    site = clogged_site(16)
+    assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(16))
+
+
+def test_no_room_is_kept_from_the_chain_for_requests_that_have_ended():
+    site = clogged_site(16)
+    before = len(site.reads)
+    site.wait(1_000)
+    assert len(site.reads) - before > 200
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_requests_whose_files_would_all_fit_in_the_buffer_do_not_wait_for_the_chain():
     site = clogged_site(22)
     assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(22))
+
+
+def most_pins(replans):
+    """Return the most of the 100 files that were pins, and pins out of turn, in ten looks."""
+    site, looks = clogged_site(20), []
+    scheduler = site.engine.scheduler
+    for _ in range(10):
+        if replans:
+            scheduler.replanner.replan()
+        site.wait(150)
+        looks.append((len(scheduler.steering.books.pins), len(scheduler.steering.books.guests)))
+    return [max(its) for its in zip(*looks, strict=True)]
+
+
+def test_ten_new_plans_add_only_the_next_tasks_shared_inputs_to_the_pins():
+    (pins, guests), (usual_pins, usual_guests) = most_pins(True), most_pins(False)
+    assert pins <= usual_pins + 2 and guests <= min(usual_guests + 2, 66)
 
 
 def test_a_request_starts_no_task_of_the_chain_that_lacks_other_files():

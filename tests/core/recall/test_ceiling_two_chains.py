@@ -35,9 +35,10 @@ def test_the_chains_keep_their_pace(requests):
     assert len(site.reads) - before > 280  # the four drives could read 400
 
 
-def test_requests_whose_files_all_fit_do_not_stay_queued():
+def test_requests_whose_files_all_fit_do_not_stay_queued_and_commit():
     site = two_chains(80)
     site.wait(1_000)
     queued = sum(row.state == "queued" for row in site.status().campaigns)
     need(site.used_bytes + 2 * queued * FILE_BYTES < site.cap_bytes)
     assert not queued
+    site.until(lambda: sum(name[0] == "r" for name in site.ends) == 80, within_s=3_500)

@@ -84,7 +84,7 @@ def test_joined_tasks_that_share_files_with_a_stalled_campaign_do_not_take_a_mou
     site.submit("new", tasks, pools=["grid"])
     site.wait(1_500)
     assert site.catalog.campaign("new").state[free].all()  # the others wait for the stalled one
-    assert site.status("new").committed >= 70
+    assert site.status("new").committed >= 88
     site.set_pool("empty", True)
     site.finish()
     assert set(site.reads.values()) == {1}

@@ -147,13 +147,15 @@ class SteeringReport:
     def _at_the_entrance(self, queue: TaskQueue) -> Obstacle:
         self._rank()
         idle = [it for it in self._idle if it is not queue and self.is_backed_up(it)]
+        stalled = (it.queue for it in self._books.linked if it.queue.stalled and it.stops)
+        idle += [it for it in islice(stalled, MAX_NAMED) if it is not queue and it not in idle]
         need_bytes = self._replanner.crowded_out.get(queue.id, 0)
         return Obstacle(Cause.TURN, idle[:MAX_NAMED], need_bytes=need_bytes)
 
     def _refused(self, need: Need, refusal: Refusal) -> list[Obstacle]:
         queue, other = need.queue, refusal.whose
-        if refusal.cause is Cause.LIBRARY:
-            return []
+        if refusal.cause is Cause.LIBRARY:  # or else a file finds no node with room
+            return [] if self._room.closed else [self._for_room(queue)]
         if not other.is_live:
             return [Obstacle(Cause.UNDECIDED)]
         if other is not need:

@@ -42,11 +42,10 @@ EARLY, EARLY_ALONE = 1 / 16, 0.4  # of the cap: the limit of pins for early read
 FITS = 3 / 4  # a production,
 CEILING = 0.92  # a request,
 TOP = 0.98  # and a request of a higher priority
-PINNED = 1 / 2  # of the cap: how far all but the last may take the pins,
-PINNED_ROOMY, ROOMY = 2 / 3, 1 / 5  # and how far while so much of the cap is free
+PINNED = 1 / 2  # of the cap: how far all but the last may take the pins, if some must wait anyway
 LEAST_SHARE, EXCESS = 1 / 16, 4  # what a party's requests hold beyond its share counts this often
 # Of the cap: how far a campaign may take pins and backlogs for another that...
-SPILL_HELD = 7 / 8  # runs, and has held tasks,
+SPILL_HELD = 7 / 8  # runs, and has held tasks, or is all that keeps the campaign from its end,
 SPILL = 2 / 3  # or does not run, if it has nothing else to read itself;
 SPILL_BUSY = 1 / 2  # likewise, on a site with requests or linked tasks
 LADEN, LADEN_ALONE = 0.4, 0.75  # of the cap: a party's requests that stand; with no production
@@ -91,6 +90,7 @@ class Room:
         self._largest_bytes = 0  # of the nodes' shares
         self._quickest: Need | None = None  # the healthy production with the shortest tasks
         self._stuck_bytes = 0.0  # the productions' backlogs, less what their running tasks hold
+        self._asked_bytes = 0.0  # what the requests that wait for pins have yet to read
         self._starved: tuple[Need, int, float] | None = None  # who, for what room, and when
         self._head: tuple[Need, int] | None = None
         self._reserves: dict[Need, float] = {}
@@ -102,6 +102,13 @@ class Room:
 
     def has_requests(self) -> bool:
         return self._context.now < self.asked_at + MEMORY_DAYS * self._scale.day_s
+
+    def note_request(self) -> None:
+        """The first request in a week cancels the early reads, which were booked without it."""
+        books = self._books
+        if not self.has_requests():
+            books.unsure += books.drop_debts(books.guests.intersection(books.owed_on))
+        self.asked_at = self._context.now
 
     def usable_bytes(self) -> float:
         return self._scale.cap_bytes - self._books.pinned_bytes - self.backlog_bytes
@@ -200,11 +207,21 @@ class Room:
         for need in self.productions:
             need.stuck_bytes = max(0, need.backlog_bytes - need.working_bytes)
         self._stuck_bytes = sum([need.stuck_bytes for need in self.productions])
+        asking = (it for it in self._refused(Cause.PINS) if it.is_request)
+        self._asked_bytes = sum([need.unread_bytes for need in asking])
         well = (it for it in self.productions if it.stops and not it.queue.stalled)
         well = (it for it in well if not self.is_backed_up(it, 1 / 2))
         self._quickest = min(well, key=self._run_s, default=None)
         if self._starved and self._context.now - self._starved[2] > 2 * self._scale.tick_s:
             self._starved = None
+
+    def _refused(self, cause: Cause) -> list[Need]:
+        return [it for it in self._books.needs.values() if it.refusal and it.refusal.cause is cause]
+
+    def is_line_outdated(self) -> bool:
+        """Return whether a campaign waits its turn in a line that keeps room for ended ones."""
+        has_ended = not self._books.needs.keys() >= self.line.orders.keys()
+        return has_ended and bool(self._refused(Cause.TURN))
 
     def _run_s(self, need: Need) -> float:
         """Return how long the campaign's tasks run, as far as is known."""
@@ -248,8 +265,8 @@ class Room:
 
     def room_for(self, need: Need) -> float:
         """Return the bytes that the campaign could still book."""
-        room = self._space_for(need)
-        if (backlog_bytes := self._waiting_bytes(need)) and not self._may_prefetch(need):
+        room, backlog_bytes = self._space_for(need), self._waiting_bytes(need)
+        if (backlog_bytes or need.queue.stalled) and not self._may_prefetch(need):
             limit = self._backlog_limit(need) * (STALLED if need.queue.stalled else 1)
             room = min(room, limit - backlog_bytes)
         return 0 if self._holds_too_much(need) else max(room, 0)
@@ -267,8 +284,9 @@ class Room:
         return free_bytes if need.is_request else self._window_left(need, free_bytes)
 
     def _waiting_bytes(self, need: Need) -> float:
-        """Return the account's backlog. What is on its way to a stalled campaign will add to it."""
-        return self._account(need).backlog_bytes + need.unready_bytes * need.queue.stalled
+        """Return the account's backlog. A stalled campaign's pins and debts stand idle too."""
+        idle_bytes = need.unready_bytes + need.pinned_bytes if need.queue.stalled else 0
+        return self._account(need).backlog_bytes + idle_bytes
 
     def _account(self, need: Need) -> Account:
         """A request that holds no room is not weighed, and may have stalled since it came."""
@@ -383,9 +401,9 @@ class Room:
             else:
                 share_bytes = max(need.party.share, LEAST_SHARE) * cap
                 left, ceiling = left + EXCESS * max(0, need.party.lent_bytes - share_bytes), CEILING
-        most = PINNED_ROOMY if self.free_bytes > ROOMY * cap else PINNED
-        if ceiling < TOP and other.linked and pinned + left > most * cap:
-            return False
+        if ceiling < TOP and other.linked and pinned + left > PINNED * cap:
+            if pinned + max(left, self._asked_bytes) > IDLE * cap:
+                return False
         left += other.opened_bytes * self._crowds_out(other, need)
         return pinned + self.backlog_bytes + left <= ceiling * cap
 
@@ -399,7 +417,7 @@ class Room:
         is_welcome = is_welcome and not self._crowds_out(other, need)
         if other is need or (not is_welcome and self.fits(need, other)):
             return False
-        if not is_welcome and self._may_spill(other, welcome):
+        if not is_welcome and self._may_spill(need, other, welcome):
             return False
         welcome[other] = is_welcome
         return not is_welcome
@@ -411,16 +429,17 @@ class Room:
             return False
         return other.queue.stuck or self._run_s(other) > SLOWER * self._run_s(need) > 0
 
-    def _may_spill(self, other: Need, welcome: Welcome) -> bool:
+    def _may_spill(self, need: Need, other: Need, welcome: Welcome) -> bool:
         queue, books, cap = other.queue, self._books, self._scale.cap_bytes
         idle_bytes = books.pinned_bytes + self.backlog_bytes
         if queue.standing and not (queue.stalled or other.is_request):
             return idle_bytes < SPILL_HELD * cap  # what is on its way will run
         idle_bytes += other.unready_bytes + queue.task_bytes * bool(books.linked)
         most = SPILL_BUSY if self.has_requests() or books.linked else SPILL
-        return (
-            welcome.spills and (queue.standing or bool(queue.resting)) and idle_bytes < most * cap
-        )
+        if not (welcome.spills and (queue.standing or queue.resting)):
+            return False
+        all_bytes = math.inf if self.has_requests() else idle_bytes + self.shared_bytes(need)
+        return idle_bytes < most * cap or all_bytes <= SPILL_HELD * cap
 
     def find_sharer(self, need: Need, new: list[int], welcome: Welcome) -> Need | None:
         """Return a backed-up campaign that reads one of the new files. For a production, also
@@ -493,11 +512,14 @@ class Room:
             self._files.size.item(file) > self._largest_bytes for file in files
         )
 
-    def _finds_no_gap(self, files: list[int]) -> bool:
-        if self._context.now >= self.jammed_until:
+    def _finds_no_gap(self, need: Need, files: list[int]) -> bool:
+        """A file that is larger than a node's usable room waits while its campaign has others."""
+        buffer, is_jammed = self._buffer, self._context.now < self.jammed_until
+        least_bytes = 0 if is_jammed else self.usable_bytes() / max(len(buffer.shares), 1)
+        if self._files.largest_bytes <= least_bytes or not (is_jammed or need.has_opened):
             return False
         largest_bytes = max(map(self._files.size.item, files))
-        return self._buffer.largest_gap_bytes < largest_bytes <= self._buffer.free_bytes
+        return max(buffer.largest_gap_bytes, least_bytes) < largest_bytes <= buffer.free_bytes
 
     def _is_granted(self, files: list[int]) -> bool:
         """Return whether the proof against gridlock allows for all of these files."""
@@ -524,6 +546,8 @@ class Room:
         """Room is kept for one campaign at a time that has nothing open. It is not kept from
         the line's first task, since that may be the only way to free pins.
         """
+        if need.queue.stalled and size_bytes > self.room_for(need):
+            return True
         free, starved = float(self.free_bytes), self._starved
         is_head = need.linked and self.head() == (need, task)
         is_moving = self._working_bytes + self._books.unready_bytes
@@ -547,7 +571,7 @@ class Room:
         books, size = self._books, self._files.size.item
         if not (new := books.unbooked(need.queue.campaign.inputs(task))):
             return None
-        if self._is_closed(new) or self._finds_no_gap(new):
+        if self._is_closed(new) or self._finds_no_gap(need, new):
             return Refusal(Cause.LIBRARY, need)
         if self._lacks_room(need, task, sum(map(size, new))) or self._awaits_backlogs(new):
             return Refusal(Cause.ROOM, need)

@@ -112,7 +112,7 @@ class Roster:
         most_bytes = REQUEST * cap_bytes * (2 if facts.priority > 0 else 1)
         self._classify(need, facts.input_bytes * queue.distinct < most_bytes)
         if need.is_request and not need.index:
-            room.asked_at = self._context.now
+            room.note_request()
         if not queue.single:
             self._books.unsure.append(need)
         if not need.index or need.index.count != queue.campaign.tasks.count:
