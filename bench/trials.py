@@ -27,6 +27,7 @@ from tests.trials.checks import Violation
 from tests.trials.clocks import with_skewed_clocks
 from tests.trials.crowded_redos import CrowdedRedoTrial
 from tests.trials.limits import LimitTrial
+from tests.trials.mirrors import with_mirrors
 from tests.trials.nemesis import FAULTS
 from tests.trials.production import ProductionTrial
 from tests.trials.sites import TRAITS
@@ -53,6 +54,7 @@ def trial(args: argparse.Namespace, seed: int) -> Trial:
         kind = BlameTrial
     made = kind(seed, args.traits, args.faults, requests=args.requests)
     made = with_skewed_clocks(made) if args.skewed else made
+    made = with_mirrors(made) if args.mirrors else made
     return with_yielding(made) if args.yielding else made
 
 
@@ -85,6 +87,7 @@ def main() -> int:
     parser.add_argument("--faults", nargs="*", choices=FAULTS, help="default: drawn for each seed")
     parser.add_argument("--changing", action="store_true", help="campaigns grow, and files change")
     parser.add_argument("--yielding", action="store_true", help="add `limit --yield-after`")
+    parser.add_argument("--mirrors", action="store_true", help="let the nodes hold mirrors")
     parser.add_argument("--requests", action="store_true", help="serve most campaigns as requests")
     parser.add_argument("--jobs", type=int, default=min(6, os.cpu_count() or 1))
     args = parser.parse_args()

@@ -11,8 +11,9 @@ from checker import holdups
 
 # Between machines' clocks.
 SLACK_S = 0.1
-COMPLAINT_S = 60  # for which a worker may still shun nodes once its own fault is over
 MIRRORED_CLAIMS, MIRRORING_S = 64, 2  # a file with so many gets a mirror, which takes up to so long
+MIRROR_CLAIMS, MOST_MIRRORS = 1_000, 16  # the claims for each further mirror; the most of a file
+COMPLAINT_S = 60  # for which a worker may still shun nodes once its own fault is over
 UNTOLD_S = 5  # for which it may do so with no alarm
 # The faults of a worker that strike its way to the storage nodes.
 STORAGE_LINKS = ("cut", "mute", "deaf", "cut-storage", "mute-storage", "deaf-storage", "slow-net")
@@ -295,21 +296,34 @@ class History:
             return False
         return self._was_last_read_for(first, second)
 
-    def without_mirrors(self, file: int) -> list[Copy]:
-        """Return the file's copies, but for those that were made from another node's copy while
-        many tasks may have claimed it. Tape's journal must show that, as for a hand-over.
+    def repeats(self, file: int) -> Iterator[tuple[list[Copy], Copy]]:
+        """Yield each further copy that is neither a mirror nor a hand-over, after the copies that
+        should have served in its place: those that stood, or else the last to go.
         """
-        copies = self.copies_of[file]
+        first, *further = self.copies_of[file]
+        since_read = [first]  # the copies that go back to the last read from tape
+        for copy in further:
+            standing = [it for it in since_read if it.missed >= copy.came - SLACK_S]
+            sources = [it for it in standing if it.node != copy.node]
+            sources = [it for it in sources if self._was_last_read_for(it, copy)]
+            is_handed_over = any(self.is_handed_over(it, copy) for it in sources)
+            if not (is_handed_over or (sources and self._may_be_a_mirror(copy, standing))):
+                yield standing or [max(since_read, key=lambda it: it.missed)], copy
+            since_read = [*since_read, copy] if sources else [copy]
 
-        def is_mirror(copy: Copy) -> bool:
-            at, claims = copy.came, self.possible_claims(file)
-            sources = (
-                c for c in copies if c.node != copy.node and c.came <= at < c.missed + SLACK_S
-            )
-            is_hot = sum(low < at < high + MIRRORING_S for low, high in claims) >= MIRRORED_CLAIMS
-            return is_hot and any(self._was_last_read_for(source, copy) for source in sources)
+    def _may_be_a_mirror(self, copy: Copy, standing: list[Copy]) -> bool:
+        """Return whether the file was much read, and had fewer sound mirrors than it may."""
+        at, spans = copy.came, self.possible_claims(copy.file)
+        claims = sum(low < at < high + MIRRORING_S for low, high in spans)
+        workers = max((it.get("workers", claims) for it in self.rows["status"]), default=claims)
+        most = min(max(1 + claims // MIRROR_CLAIMS, math.isqrt(min(workers, claims))), MOST_MIRRORS)
+        sound = [it for it in standing if it.last_seen >= at and not self.is_struck(it, at)]
+        return claims >= MIRRORED_CLAIMS and len(sound) <= most
 
-        return copies[:1] + [copy for copy in copies[1:] if not is_mirror(copy)]
+    def is_struck(self, copy: Copy, until: float, node: str = "") -> bool:
+        """Return whether its node, or that other, has had a fault since it came, but a restart."""
+        faults = self.during(copy.seen, until, "storage")
+        return any(f.node in (node or copy.node, "all") and f.how != "restart" for f in faults)
 
     def _was_last_read_for(self, first: Copy, second: Copy) -> bool:
         """Return whether the last read before the second copy came before the first."""

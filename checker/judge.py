@@ -72,25 +72,22 @@ def claims(h: History) -> Found:
 
 
 def no_rereads(h: History) -> Found:
-    """A file is staged again only for a new claim, or after a fault of the node that had it."""
+    """A file is staged again only for a new claim, or after a fault of each node that had it."""
     for file in h.copies_of:
-        copies = h.without_mirrors(file)
-        for first, second in itertools.pairwise(c for c in copies if c.came < h.closed_at):
-            faults = h.during(first.seen, second.came, "storage")
-            if any(
-                f.node in (first.node, second.node, "all") and f.how != "restart" for f in faults
-            ):
+        for earlier, second in h.repeats(file):
+            sound = [it for it in earlier if not h.is_struck(it, second.came)]
+            if not sound or second.came >= h.closed_at:
                 continue
-            if h.is_handed_over(first, second):
-                continue
-            since = min(first.last_seen, second.came)
+            if len(earlier) == 1 and h.is_struck(sound[0], second.came, second.node):
+                continue  # that node's disk may have brought an old copy back
+            since = min(sound[0].last_seen, second.came)
             wanted = any(
                 since < high and low < min(high, second.came)
                 for low, high in h.possible_claims(file)
             )
-            if not wanted or h.claimants_of_both(first, second):
+            if not wanted or any(h.claimants_of_both(it, second) for it in sound):
                 yield (
-                    f"file {file} came to {first.node} at {first.came}, "
+                    f"file {file} came to {sound[0].node} at {sound[0].came}, "
                     f"and again to {second.node} at {second.came}"
                 )
 

@@ -105,8 +105,9 @@ def herd(lab: Lab) -> None:
 def aimed(lab: Lab) -> None:
     """Faults at the worst place or moment, which the other parts meet only by luck."""
     for how in ("pause", "cut", "cut-coordinators", "kill"):
-        with scenes.hot_file(lab, f"hot-{how}") as node:
-            lab.strike(node.name, how, HOT_S)
+        for name in "hot", "mirrored":
+            with scenes.hot_file(lab, f"{name}-{how}", mirrored=name == "mirrored") as node:
+                lab.strike(node.name, how, HOT_S)
     # A coordinator gives its member up after about 17 s.
     for seconds in range(13, 19):
         lab.strike("leader", "cut-etcd", seconds)

@@ -91,6 +91,7 @@ class Poller:
                 lost=sum(c["outputs_lost"] for c in status["campaigns"]),
                 degraded=sum(c["outputs_degraded"] for c in status["campaigns"]),
                 alarms=status["alarms"],
+                workers=sum(pool["workers"] for pool in status["pools"]),
             )
             self._recorder.add("usage", **usage(status))
 

@@ -27,6 +27,7 @@ from checker.machines import CLIENTS, Machine
 from checker.watch import Folder
 
 TASK_S = 0.2
+UNMIRRORED_TASKS = 56  # with the load's own, under the 64 claims for a mirror
 STILL_S = GO_ON_S + 3
 # The load stops adding campaigns once enough of them wait, so a stall always ends in stillness.
 STILL_WITHIN_S = 400
@@ -321,19 +322,23 @@ def hot_file_age_s(node: Machine) -> float:
 
 
 @contextmanager
-def hot_file(lab: Lab, name: str) -> Iterator[Machine]:
-    """Gives the node that holds the hot file, whose readers share an input with every task."""
-    files, nodes = range(1, lab.files), lab.of("storage")
-    campaigns = {
-        name: {f"t{n}": [n, archive.SHARED_FILE] for n in files},
-        f"beside-{name}": singles(files),
-    }
-    for campaign, tasks in campaigns.items():
-        lab.owner.submit(campaign, tasks, TASK_S)
-    until(lambda: all(lab.campaign(c).committed for c in campaigns), "their first commits")
-    until(lambda: max(map(hot_file_age_s, nodes)) > 0, "a copy of the hot file")
-    yield max(nodes, key=hot_file_age_s)
-    for campaign in campaigns:
+def hot_file(lab: Lab, name: str, *, mirrored: bool) -> Iterator[Machine]:
+    """Gives the node with the first copy of a file that all tasks of a campaign read. That file has
+    a whole mirror on another node, or else too few readers to get one.
+    """
+    files, nodes = range(2, lab.files), lab.of("storage")
+    hot, readers = (archive.SHARED_FILE, files) if mirrored else (1, files[:UNMIRRORED_TASKS])
+    keys = "" if mirrored else "max_running = 1"  # so that they outlast the fault
+    lab.owner.submit(name, {f"t{n}": [n, hot] for n in readers}, TASK_S if mirrored else 1, keys)
+    lab.owner.submit(beside := f"beside-{name}", singles(files), TASK_S)
+    until(lambda: all(lab.campaign(c).committed for c in (name, beside)), "their first commits")
+    if mirrored:
+        until(lambda: sum(hot_file_age_s(node) > 0 for node in nodes) > 1, "a whole mirror")
+        yield max(nodes, key=hot_file_age_s)
+    else:
+        until(lambda: holder(nodes, hot) is not None, "one copy of the hot file")
+        yield holder(nodes, hot)
+    for campaign in name, beside:
         lab.owner.steer(campaign, "cancel")
 
 

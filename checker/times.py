@@ -187,8 +187,8 @@ def _named_at(statuses: list[dict], node: str) -> float:
 
 def _read_again(h: History, start: float, end: float) -> Iterator[set[str]]:
     """The two nodes of each file that came a second time while the first copy was still wanted."""
-    for copies in map(h.without_mirrors, h.copies_of):
-        for first, second in itertools.pairwise(copies):
-            is_recall = start < second.came < end and not h.is_handed_over(first, second)
-            if is_recall and h.claimants_of_both(first, second):
-                yield {first.node, second.node}
+    for file in h.copies_of:
+        for earlier, second in h.repeats(file):
+            for first in earlier if start < second.came < end else ():
+                if h.claimants_of_both(first, second):
+                    yield {first.node, second.node}

@@ -142,3 +142,56 @@ def test_a_mirror_is_excused_only_for_a_much_read_file_that_tape_did_not_bring(
         sample | {"at": 20, "node": "s2"},
     ]
     assert len(list(judge.no_rereads(History(rows)))) == rereads
+
+
+def hot_file_rows(*rows, read_at=(9,), workers=4):
+    """The file has 64 readers. Tape brings it to s1 at second 10, and s2 has a mirror from 11."""
+    asking = {"kind": "request", "campaign": "a", "tasks": None, "refused": False}
+    rows = [
+        {"kind": "declared", "at": 0, "campaign": "a", "tasks": {f"t{n}": [7] for n in range(64)}},
+        asking | {"verb": "submit", "asked": 0, "at": 0},
+        {"kind": "status", "at": 0, "workers": workers, "alarms": []},
+        *({"kind": "tape_read", "at": at, "file": 7} for at in read_at),
+        came("s1", 10),
+        came("s2", 11),
+        *rows,
+    ]
+    return sorted(rows, key=lambda row: row["at"])
+
+
+def came(node, at):
+    return {"kind": "buffer", "at": at, "node": node, "first": False, "came": [7], "went": []}
+
+
+def went(node, at):
+    return came(node, at) | {"since": at - 0.02, "came": [], "went": [7]}
+
+
+def killed(node, at):
+    begin = {"kind": "begin", "at": at, "fault": "storage", "node": node, "how": "kill"}
+    return begin, {"kind": "end", "at": at + 1, "node": node}
+
+
+@pytest.mark.parametrize(
+    ("rows", "rereads"),
+    [
+        pytest.param(killed("s1", 20), 1, id="a sound mirror stood"),
+        pytest.param([*killed("s1", 20), *killed("s3", 25)], 1, id="and the new node had a fault"),
+        pytest.param([*killed("s1", 20), *killed("s2", 20)], 0, id="both nodes were lost"),
+        pytest.param([went("s2", 15), *killed("s1", 20)], 0, id="the mirror had gone"),
+        pytest.param([*killed("s1", 12), went("s1", 15)], 1, id="it had long lain elsewhere"),
+        pytest.param([went("s1", 15), *killed("s2", 20)], 0, id="the moved copy was lost"),
+        pytest.param([came("s4", 30)], 1, id="its own mirror came in the same sample"),
+    ],
+)
+def test_a_second_read_needs_a_fault_of_each_node_that_had_the_file(rows, rereads):
+    rows = hot_file_rows(*rows, came("s3", 30), read_at=(9, 29))
+    assert len(list(judge.no_rereads(History(rows)))) == rereads
+
+
+@pytest.mark.parametrize(
+    ("workers", "faults", "rereads"), [(9, (), 0), (4, (), 1), (4, killed("s2", 12.5), 0)]
+)
+def test_a_file_has_no_more_mirrors_than_the_root_of_the_workers(workers, faults, rereads):
+    rows = hot_file_rows(came("s3", 12), came("s4", 30), *faults, workers=workers)
+    assert len(list(judge.no_rereads(History(rows)))) == rereads

@@ -80,6 +80,11 @@ class Checker(Observer):
         require(not twins, "recalled twice", f"{copy}, beside {twins}")
         self._begin(_Stay(copy, node))
 
+    def promoted(self, node: StorageNode, copy: Copy, now: float) -> None:
+        """A mirror is an ordinary copy now. The log's lists of the copies never had it."""
+        self.admitted(node, copy, now)
+        self._stays[copy.copy].returned = True
+
     def resurrected(self, node: StorageNode, copy: Copy, was_gone: bool) -> None:
         """A disk's past has brought back a copy."""
         self.recalls.resurrected(copy, was_gone)

@@ -251,7 +251,7 @@ class Nemesis:
                 self._checker.sole_copies_lost.add(key.attempt)
 
     def _wipe(self, node: StorageNode) -> None:
-        node.lose([*node.staged, *node.arriving], self._clock.now)
+        node.wipe(self._clock.now)
         self._lose_outputs(node, list(node.outputs.values()))
 
     def _destroy(self, node: StorageNode) -> None:
@@ -281,7 +281,7 @@ class Nemesis:
         self._lose_outputs(node, [key for key in node.outputs.values() if key not in keys])
         node.outputs = {key.attempt: key for key in keys}
         gone = [copy for copy in copies if self._checker.ever_gone(copy.copy)]
-        node.lose([*node.staged, *node.arriving], self._clock.now)
+        node.wipe(self._clock.now)
         for copy in copies:
             node.staged[copy.copy] = copy
             node.used_bytes += copy.size

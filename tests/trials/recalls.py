@@ -11,7 +11,7 @@ from carousel.core.catalog import records as r
 from carousel.core.interface import Ready
 from carousel.protocol.base import Message
 from carousel.protocol.listing import staged_in
-from carousel.protocol.room import TakeCopy
+from carousel.protocol.room import Mirrors, MirrorsHeld, TakeCopy
 from carousel.protocol.storage import Copy, Delete, Directory, SetShare, Staged, StorageHello
 from carousel.protocol.tape import Read, Recall, TapeReport
 from carousel.sim.storage import StorageNode
@@ -51,6 +51,7 @@ class _View:
     deleted: set[int] = field(default_factory=set)  # by it, with no listing since
     failed: set[int] = field(default_factory=set)  # reads, with no word since that they came whole
     file_floors: dict[int, int] = field(default_factory=dict)  # its own, durable or not
+    mirrors: dict[str, list[TakeCopy]] = field(default_factory=dict)  # by node: whole, and wanted
 
 
 class Recalls:
@@ -67,6 +68,7 @@ class Recalls:
         if isinstance(message, StorageHello):
             overtaken = any(n == message.name and p > peer for p, n in view.greeted.items())
             view.greeted[peer] = message.name
+            view.mirrors.pop(message.name, None)
             whole = set() if overtaken else set(staged_in(message)["copy"].tolist())
             view.seen |= whole
             view.deleted -= whole
@@ -74,6 +76,8 @@ class Recalls:
         elif isinstance(message, Staged):
             view.failed -= {copy.copy for copy in message.copies}
             view.seen |= {copy.copy for copy in message.copies}
+        elif isinstance(message, MirrorsHeld) and peer in view.greeted:
+            view.mirrors[view.greeted[peer]] = message.held
         elif isinstance(message, TapeReport):
             view.failed |= {failure.copy for failure in message.failed} - view.seen
 
@@ -91,10 +95,13 @@ class Recalls:
                 (view.failed if message.unless_whole else view.deleted).update(message.copies)
             elif isinstance(message, TakeCopy):
                 self._note_move(view, view.greeted[peer], message)
+            elif isinstance(message, Mirrors):
+                self._note_mirrors(view, view.greeted[peer], message.wanted)
         for _, message in messages:
             for read in message.reads if isinstance(message, Recall) else ():
                 earlier = self._copies[read.file]
                 rivals = {copy for copy in earlier if not self._given_up(view, copy, now)}
+                rivals |= self._mirrors_in_reach(view, read)
                 share_bytes = view.shares[read.node]
                 self._orders[read.copy] = _Order(
                     read, share_bytes, rivals, self._returned - view.seen
@@ -106,6 +113,22 @@ class Recalls:
         read = Read(move.copy, move.file, move.size, move.adler32, node, "", move.edition)
         self._orders[move.copy] = _Order(read, view.shares[node], set(), self._returned - view.seen)
         view.failed.add(move.copy)
+
+    def _note_mirrors(self, view: _View, node: str, wanted: list[TakeCopy]) -> None:
+        view.mirrors[node] = [it for it in view.mirrors.get(node, ()) if it in wanted]
+        for mirror in wanted:
+            if mirror.copy not in self._orders:
+                self._note_move(view, node, mirror)
+
+    def _mirrors_in_reach(self, view: _View, read: Read) -> set[int]:
+        """Return the whole mirrors that this leader could have promoted in place of the read."""
+        held = (its for node, its in view.mirrors.items() if not view.silent.get(node, True))
+        return {
+            it.copy
+            for its in held
+            for it in its
+            if (it.file, it.edition) == (read.file, read.floor)
+        }
 
     def admitted(self, copy: Copy) -> list[int]:
         """Return the other copies on disk, of which this one or that one was needless."""

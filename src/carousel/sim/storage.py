@@ -150,6 +150,10 @@ class StorageNode(Node):
         if present:
             self._delete(present, "lost", now, ordered=False)
 
+    def wipe(self, now: float) -> None:
+        """The disk has lost every copy."""
+        self.lose([*self.staged, *self.arriving], now)
+
     def receive(self, message: Message, now: float) -> None:
         if isinstance(message, Delete):
             copies = message.copies
