@@ -37,7 +37,7 @@ def test_requests_get_room_past_the_ceiling():
     assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(16))
 
 
-def test_no_room_is_kept_from_the_chain_for_requests_that_have_ended():
+def test_no_room_is_kept_from_the_chain_for_early_reads_that_requests_have_cancelled():
     site = clogged_site(16)
     before = len(site.reads)
     site.wait(1_000)

@@ -48,7 +48,7 @@ class SteeringReport:
         (self._buffer, self._queues, self._media), self._idle_bytes = parts, idle_bytes
         self._books, self._room = steering.books, steering.room
         self._idle: dict[TaskQueue, float] = {}  # this and the next have the most first
-        self._holders: list[TaskQueue] = []
+        self._holders: dict[TaskQueue, float] = {}
         self._runs = Counter[str]()  # by pool
         self._asked_s: dict[Party, float] = {}  # what its healthy requests need of all drives
         self._paces: dict[frozenset[str], float] = {}  # by pools
@@ -181,7 +181,8 @@ class SteeringReport:
             need_bytes = queue.task_bytes * is_short
             holders = holders[: 1 if total else None]
             return Obstacle(Cause.ROOM, holders, total, need_bytes, idle_bytes)
-        holders = [it for it in self._holders[: MAX_NAMED + 1] if it is not queue]
+        held = list(islice(self._holders.items(), MAX_NAMED + 1))
+        holders = [it for it, its in held if it is not queue and its >= IDLE_FRACTION * held[0][1]]
         return Obstacle(Cause.ROOM, holders[:MAX_NAMED])
 
     def _offers(self, need: Need, keepers: Iterable[Need]) -> list[str]:
@@ -279,7 +280,11 @@ class SteeringReport:
     def _rank(self) -> None:
         if (now := self._context.now) <= self._ranked_until:
             return
-        needs = sorted(self._room.busy, key=lambda it: -it.opened_bytes - it.pinned_bytes)
+        books = self._books
+        pin_bytes = books.pinned_bytes / max(len(books.pins), 1)
+        holding = self._room.busy | {it: None for it in books.linked if it.pins}
+        held = {it: it.opened_bytes + len(it.pins) * pin_bytes for it in holding}
+        needs = sorted(held, key=lambda it: -held[it])
         self._ranked_until = now + len(self._books.needs) // CAMPAIGNS_PER_RANKING_S
         self._runs, self._asked_s = Counter(), defaultdict(float)
         for queue in self._queues.running.values():
@@ -290,6 +295,6 @@ class SteeringReport:
             if need.is_request and not need.queue.stalled:
                 self._asked_s[need.party] += need.need_s
         self._is_quiet = self._steering.quiet
-        self._holders = [need.queue for need in needs if need.is_live]
+        self._holders = {need.queue: held[need] for need in needs if need.is_live}
         kept = ((it, self._idle_bytes(it)) for it in self._holders)
         self._idle = dict(sorted([it for it in kept if it[1]], key=lambda it: -it[1]))

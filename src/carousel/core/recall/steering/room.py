@@ -91,6 +91,7 @@ class Room:
         self._quickest: Need | None = None  # the healthy production with the shortest tasks
         self._stuck_bytes = 0.0  # the productions' backlogs, less what their running tasks hold
         self._asked_bytes = 0.0  # what the requests that wait for pins have yet to read
+        self.overcounting: object = None  # a guard that keeps room for reads that were cancelled
         self._starved: tuple[Need, int, float] | None = None  # who, for what room, and when
         self._head: tuple[Need, int] | None = None
         self._reserves: dict[Need, float] = {}
@@ -106,8 +107,9 @@ class Room:
     def note_request(self) -> None:
         """The first request in a week cancels the early reads, which were booked without it."""
         books = self._books
-        if not self.has_requests():
-            books.unsure += books.drop_debts(books.guests.intersection(books.owed_on))
+        if not self.has_requests() and (early := books.guests.intersection(books.owed_on)):
+            books.unsure += books.drop_debts(early)
+            self.overcounting = self._guarded.guard
         self.asked_at = self._context.now
 
     def usable_bytes(self) -> float:
@@ -207,21 +209,14 @@ class Room:
         for need in self.productions:
             need.stuck_bytes = max(0, need.backlog_bytes - need.working_bytes)
         self._stuck_bytes = sum([need.stuck_bytes for need in self.productions])
-        asking = (it for it in self._refused(Cause.PINS) if it.is_request)
+        asking = (it for it in self._books.needs.values() if it.is_request and it.refusal)
+        asking = (it for it in asking if it.refusal and it.refusal.cause is Cause.PINS)
         self._asked_bytes = sum([need.unread_bytes for need in asking])
         well = (it for it in self.productions if it.stops and not it.queue.stalled)
         well = (it for it in well if not self.is_backed_up(it, 1 / 2))
         self._quickest = min(well, key=self._run_s, default=None)
         if self._starved and self._context.now - self._starved[2] > 2 * self._scale.tick_s:
             self._starved = None
-
-    def _refused(self, cause: Cause) -> list[Need]:
-        return [it for it in self._books.needs.values() if it.refusal and it.refusal.cause is cause]
-
-    def is_line_outdated(self) -> bool:
-        """Return whether a campaign waits its turn in a line that keeps room for ended ones."""
-        has_ended = not self._books.needs.keys() >= self.line.orders.keys()
-        return has_ended and bool(self._refused(Cause.TURN))
 
     def _run_s(self, need: Need) -> float:
         """Return how long the campaign's tasks run, as far as is known."""

@@ -478,7 +478,7 @@ class Steering(Guarded):
         asked_s = self._shares.need_s() - sum([need.need_s for need in room.productions])
         self.turns.unread_bytes = unread_bytes + asked_s * scale.bytes_per_s * scale.drives / 2
         room.tick()
-        self._wants_a_plan |= room.is_line_outdated()
+        self._wants_a_plan |= bool(self.guard) and room.overcounting is self.guard
         self._evictions.tick()
         self._drop_stalled_debts()
         self._relief.tick()
