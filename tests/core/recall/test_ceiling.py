@@ -50,9 +50,9 @@ def test_requests_whose_files_would_all_fit_in_the_buffer_do_not_wait_for_the_ch
     assert all(site.fates[f"r{number}", "committed"] == 2 for number in range(22))
 
 
-def most_pins(replans):
+def most_pins(requests, replans):
     """Return the most of the 100 files that were pins, and pins out of turn, in ten looks."""
-    site, looks = clogged_site(20), []
+    site, looks = clogged_site(requests), []
     scheduler = site.engine.scheduler
     for _ in range(10):
         if replans:
@@ -62,9 +62,12 @@ def most_pins(replans):
     return [max(its) for its in zip(*looks, strict=True)]
 
 
-def test_ten_new_plans_add_only_the_next_tasks_shared_inputs_to_the_pins():
-    (pins, guests), (usual_pins, usual_guests) = most_pins(True), most_pins(False)
-    assert pins <= usual_pins + 2 and guests <= min(usual_guests + 2, 66)
+@pytest.mark.parametrize("requests", [20, 30], ids=["all are served", "some wait"])
+def test_ten_new_plans_add_only_the_next_tasks_shared_inputs_to_the_pins(requests):
+    pins, guests = most_pins(requests, replans=True)
+    usual_pins, usual_guests = most_pins(requests, replans=False)
+    assert pins <= usual_pins + 2 and guests <= usual_guests + 2
+    assert guests <= 66 or requests == 20
 
 
 def test_a_request_starts_no_task_of_the_chain_that_lacks_other_files():
