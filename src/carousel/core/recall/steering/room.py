@@ -396,9 +396,9 @@ class Room:
             else:
                 share_bytes = max(need.party.share, LEAST_SHARE) * cap
                 left, ceiling = left + EXCESS * max(0, need.party.lent_bytes - share_bytes), CEILING
-        if ceiling < TOP and other.linked and pinned + left > PINNED * cap:
-            if pinned + max(left, self._asked_bytes) > IDLE * cap:
-                return False
+        most = IDLE if pinned + self._asked_bytes <= IDLE * cap else PINNED
+        if ceiling < TOP and other.linked and pinned + left > most * cap:
+            return False
         left += other.opened_bytes * self._crowds_out(other, need)
         return pinned + self.backlog_bytes + left <= ceiling * cap
 
