@@ -25,6 +25,7 @@ PINS = Path(__file__).with_name("released")
 # These never pass from one release to another, are another system's, or have their own version.
 PRIVATE = (
     "__main__", "cli.", "client.", "config.", "demo.", "rehearsal.", "sim.", "worker.",
+    "xarray_backend.",
     "consensus.gateway.", "consensus.restore.", "coordinator.bounds.", "coordinator.residents.",
     "core.buffer.", "core.tasks.", "inputs.archive.", "inputs.campaign.", "inputs.cta.",
     "storage.survey.", "storage.access.", "storage.meter.", "tape.conditions.", "tape.library.",
