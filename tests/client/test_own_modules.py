@@ -64,7 +64,7 @@ def analyse():
     return (THRESHOLD, LEAST, CONFIG, settings.scale, settings.side.name, slotted.tree, MODE,
         options.bins, Cut().passes(), show(1), helper(), scaled(1), bound(), CALIBRATION,
         EDGES.tolist(), configuration.CUT, [it and it() for it in REGISTRY.values()],
-        sorted(REGISTRY), globals().get("DEBUG"), len(Cut.__subclasses__()), settings.twice)
+        sorted(REGISTRY), len(Cut.__subclasses__()), settings.twice)
 
 LOCK, LOG = threading.Lock(), logging.getLogger(__name__)
 STARTED = time.time()
@@ -96,6 +96,32 @@ def count():
     READER.read()
     with LOCK: LOG.debug("%s", (STARTED, UNTIL, FOLDER, WORK, HERE, Side.LEFT | Side.RIGHT))
     return sorted(BRANCHES), square(2), remembering(3), analyse()
+def is_verbose(): return globals().get("DE" + "bug".upper())
+class Scaled:
+    def __init__(self): self._scale, self._values = 1, {"gain": 1}
+    @property
+    def scale(self): return self._scale
+    @scale.setter
+    def scale(self, scale): self._scale = scale
+    def __getitem__(self, key): return self._values[key]
+    def __setitem__(self, key, value): self._values[key] = value
+    def __getstate__(self): return {}
+behind, GAIN, HOOKS, HOOKED = Scaled(), 1, [], 1
+def loads(gain):
+    global GAIN
+    GAIN = gain
+def install(): HOOKS.append(lambda: HOOKED)
+install()
+def sound():
+    with LOCK: LOG.debug("%s", (FOLDER, HERE, Side.LEFT | Side.RIGHT, environ, LOOSE.passes))
+    with quiet(): return sorted(BRANCHES), square(2), model(), Point(1), Table(a=1), analyse()
+from os import environ
+import abc, collections, contextlib
+@contextlib.contextmanager
+def quiet(): yield
+Point, LOOSE = collections.namedtuple("Point", "x"), Cut()
+class Table(dict, abc.ABC): pass
+TABLE, SOURCE = Table(a=1), (n for n in [1])
 def model():
     global MODEL
     MODEL = MODEL or "default"
@@ -145,9 +171,8 @@ def mapped(tmp_path):
     return call
 
 
-def unseen(name, cells):
-    reason = "journal/bugs/map-ignores-changed-module.md"
-    return pytest.param(name, cells, marks=pytest.mark.xfail(strict=True, reason=reason))
+def advised(error):
+    return ast.literal_eval(re.findall(r"ignore_changes=(\[.*?\])\n", error)[-1])
 
 
 @pytest.mark.parametrize(
@@ -176,35 +201,103 @@ def unseen(name, cells):
         ("mylib.options", "mylib.options.bins = 3"),
         ("mylib.CALIBRATION", "mylib.CALIBRATION['run'] = 'b'"),
         ("mylib.EDGES", "mylib.EDGES[1] = 0.3"),
-        ("mylib.DEBUG", "mylib.DEBUG = True"),
+        ("myconfig.DEBUG", "myconfig.DEBUG = 1\nf = lambda: vars(myconfig).get('debug'.upper())"),
         ("mylib.MODE", "os.environ['MYLIB_MODE'] = 'fast'\nimport myconfig, mylib"),
-        unseen("mylib.MODEL", "mylib.MODEL = 'mine'\nf = mylib.model"),
-        unseen("mylib.RNG", "mylib.RNG.seed(1)\nf = lambda: mylib.RNG.getstate()"),
+        ("mylib.MODEL", "mylib.MODEL = 'mine'\nf = mylib.model"),
+        ("mylib.RNG", "mylib.RNG.seed(1)\nf = lambda: mylib.RNG.getstate()"),
+        ("mylib.UNTIL", "mylib.UNTIL = 0\nf = lambda: mylib.UNTIL"),
+        ("mylib.behind", "mylib.behind.scale = 2\nf = lambda: mylib.behind.scale"),
+        ("mylib.behind", "mylib.behind['gain'] = 2\nf = lambda: mylib.behind['gain']"),
+        ("mylib.GAIN", "import json\nmylib.loads(2)\nf = lambda: json.loads('1') * mylib.GAIN"),
+        ("mylib.HOOKED", "mylib.HOOKED = 2\nf = lambda: mylib.HOOKS[0]()"),
+        ("mylib.Cut", "mylib.Cut.__repr__ = lambda _: ''\nf = lambda: repr(mylib.Cut())"),
+        ("mylib.TABLE", "mylib.TABLE['a'] = 2\nf = lambda: mylib.TABLE['a']"),
+        ("mylib.SOURCE", "next(mylib.SOURCE)\nf = lambda: list(mylib.SOURCE)"),
+        ("mylib.configuration", "mylib.configuration = os\nf = lambda: str(mylib.configuration)"),
     ],
 )
 def test_a_change_fails_the_task_by_its_name(mapped, name, cells):
-    advice = re.search(r"ignore_changes=(\[.*?\])\n", mapped(cells))[1]
-    assert ast.literal_eval(advice) == [name]
+    assert advised(mapped(cells)) == [name]
     assert mapped(cells, [name]) is None and mapped(cells, ["myconfig", "mylib"]) is None
 
 
 @pytest.mark.parametrize(
     "cells",
     [
-        "f = lambda: mylib.count()",
-        "f = mylib.count",
+        "f = lambda: mylib.sound()",
+        "f = mylib.sound",
+        "mylib.GAIN = 2\ndef f():\n first = mylib.GAIN\n mylib.GAIN = 2\n return first",
         "mylib.STYLE = 'light'",
         "mylib.count()",
         "class Mine(mylib.Kind): pass",
         "def f():\n mylib.THRESHOLD = 3\n return mylib.analyse()",
         "def f():\n mylib.set_least(3)\n mylib.settings.set_scale(2)\n return mylib.analyse()",
-        "def f():\n import mylib\n return mylib.count()",
+        "def f():\n import mylib\n return mylib.sound()",
         "open(myconfig.__file__, 'w').write('CUT = 22')\nimportlib.reload(myconfig)",
         "open(mylib.__file__, 'a').write('def helper(x=2): return -x')\nimportlib.reload(mylib)",
     ],
 )
 def test_a_sound_notebook_passes(mapped, cells):
     assert mapped(cells) is None
+
+
+def test_clocks_and_random_values_pass_with_the_advice_that_is_given(mapped):
+    advice = advised(mapped(cells := "f = mylib.count"))
+    kept = "CACHE RNG STARTED UNTIL WORK"
+    assert sorted(advice) == [f"mylib.{name}" for name in kept.split()]
+    assert mapped(cells, advice) is None
+
+
+def test_a_name_that_is_computed_is_compared(mapped):
+    cells = "mylib.DEBUG, mylib.SOURCE, f = True, 0, mylib.is_verbose"
+    assert "mylib.DEBUG" in advised(mapped(cells))
+
+
+def test_the_call_that_fills_a_cache_leaves_no_file(mapped, tmp_path):
+    cells = "def f():\n with open('notes', 'a') as file: return file.write('a'), mylib.model()"
+    assert mapped(cells) is None and (tmp_path / "notes").read_text() == "aa"  # of two tasks
+
+
+@pytest.mark.parametrize(
+    ("library", "value", "other"),
+    [
+        ("math", "{'add': 1, 'mul': 2}", "{'mul': 2, 'add': 1}"),
+        ("math", "1.7e9", "1.7e9 + 1e-3"),
+        ("math", "lambda: 1", "lambda: 2"),
+        ("random", "it.Random(1)", "it.Random(2)"),
+        ("numpy", "it.mean", "it.median"),
+        ("numpy", "it.ma.array([1, 1])", "it.ma.array([1, 1], mask=[0, 1])"),
+        ("numpy", "it.array([[1], None], object)", "it.array([[2], None], object)"),
+        ("numpy", "it.random.default_rng(1)", "it.random.default_rng(2)"),
+        ("pyarrow", "it.table({'gain': [1]})", "it.table({'gain': [2]})"),
+        ("polars", "it.col('a') > 1", "it.col('a') > 2"),
+        ("scipy.stats", "it.norm", "it.cauchy"),
+        ("scipy.sparse", "it.eye(2)", "2 * it.eye(2)"),
+        ("astropy.units", "1 * it.m", "1 * it.km"),
+        ("pandas", "it.Series([1, 2], ['a', 'b'])", "it.Series([1, 2], ['b', 'a'])"),
+        ("xarray", "it.DataArray([1, 1])", "it.DataArray([2, 2])"),
+    ],
+)
+def test_a_librarys_value_is_compared(mapped, tmp_path, library, value, other):
+    if not importlib.util.find_spec(library):
+        pytest.skip(f"{library} is not installed")
+    importlib.import_module(library)  # once, and not in each fork
+    (tmp_path / "home/myconfig.py").write_text(f"import {library} as it\nVALUE = {value}")
+    cells = "import myconfig\nit, f = myconfig.it, lambda: bool(repr(myconfig.VALUE))\n"
+    assert mapped(cells) is None
+    assert advised(mapped(f"{cells}myconfig.VALUE = {other}")) == ["myconfig.VALUE"]
+
+
+@pytest.mark.parametrize(
+    ("parameters", "runs"),
+    [("a, verbose=False", False), ("a, b", True), ("*all, more=1", True), ("a, b, more=1", True)],
+)
+def test_no_input_goes_to_an_optional_parameter(tmp_path, parameters, runs):
+    packed = mapped_task.pack(eval(f"lambda {parameters}: 1", {}))
+    (tmp_path / mapped_task.FUNCTION).write_bytes(packed)
+    task = SimpleNamespace(sent=tmp_path, output=tmp_path, inputs=["a", "b"], columns={})
+    has_run, said = forked(lambda: mapped_task.run(task))()
+    assert has_run == runs and (runs or "the optional parameter `verbose`" in said)
 
 
 def test_a_function_that_was_edited_and_not_reloaded_is_refused(mapped):

@@ -5,6 +5,7 @@ import pytest
 from carousel.errors import BadInput
 from carousel.protocol.arity import Arity, check
 from carousel.protocol.commands import Reading
+from carousel.protocol.shell import SCRIPT
 
 SHARED, PAIRS, TABLE = Arity(followed=True), Arity(2, 2, True), Arity(2, 3)
 FOURS, UNEVEN = Arity(4, 4, True, True), Arity(3, 4, True, True)
@@ -20,14 +21,16 @@ UNREAD, SHIFTED = "would pass for done unread", "may be the wrong file"
         ("{input} {input1}", PAIRS, None),
         ("{input} {input0}", PAIRS, UNREAD),
         ("$CAROUSEL_INPUT", PAIRS, UNREAD),
-        ("{input} $CAROUSEL_INPUTS_FILE", PAIRS, None),
+        ("{input} $CAROUSEL_INPUTS_FILE", PAIRS, UNREAD),
+        ("{input0} $CAROUSEL_INPUTS_FILE", PAIRS, None),
         ("{input}", TABLE, UNREAD),
         ("{input} {input1}", TABLE, UNREAD),
         ("{input0}", TABLE, None),
         ("{input1}", PAIRS, UNREAD),
         ("{input1} {input2}", TABLE, UNREAD),
         ("{input0} {input2}", TABLE, None),
-        ("{input} {inputs}", TABLE, None),
+        ("{input} {inputs}", TABLE, UNREAD),
+        ("{input0} {inputs}", TABLE, None),
         ("{input} {input1}", FOURS, SHIFTED),
         ("{input0} {input1}", FOURS, SHIFTED),
         ("{inputs} {input1}", FOURS, SHIFTED),
@@ -47,3 +50,23 @@ def test_a_command_is_refused_only_if_it_passes_over_or_mistakes_inputs(script, 
     else:
         with pytest.raises(BadInput, match=refusal):
             check(["cat", *script.split()], arity)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "# was: cat {inputs}\ncat {input}",
+        "echo reading {inputs}; cat {input}",
+        "cat {input}  # isn't {input1} needed?",
+        "cat {input1};# or {input0}",
+        "echo ' # ' && cat {input}",
+    ],
+)
+def test_a_mere_mention_of_other_inputs_is_no_excuse(script):
+    with pytest.raises(BadInput, match=UNREAD):
+        check([SCRIPT, script], PAIRS)
+
+
+@pytest.mark.parametrize("script", ["# was: cat {input}\ncat {inputs}", "echo $# {input0}"])
+def test_a_comment_does_not_get_a_sound_script_refused(script):
+    check([SCRIPT, script], PAIRS)

@@ -243,13 +243,14 @@ async def test_each_call_reports_its_own_failed_processes(bench, call):
 
 
 @pytest.mark.parametrize("call", [True], indirect=True)
-async def test_imports_with_a_failed_process_are_repeated_for_three_samples(bench, call, tmp_path):
+async def test_imports_with_a_failed_process_are_repeated_for_further_samples(bench, call, tmp_path):
     (tmp_path / "reco.py").write_text(f"{MODULE}subprocess.run('false')")
     told = []
-    for _ in range(4):
+    for _ in range(6):
         await call()
         told.append((bench.handled, bench.is_sample))
-    assert told == [({"false:1": 1}, True)] * 3 + [({}, False)]
+    first, later = ({"false:1": 1}, True), ({}, False)
+    assert told == [first, first, first, later, first, later]
 
 
 # It does what xarray and its back ends do as they load.

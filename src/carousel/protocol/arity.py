@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 
 from carousel.errors import BadInput
+from carousel.protocol import shell
 from carousel.protocol.braces import NUMBERED, Scope
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
 from carousel.protocol.worker import Input
@@ -14,6 +15,7 @@ from carousel.protocol.worker import Input
 NEEDED_FIELD = "inputs needed"  # in `Attempt.fields`. No column has such a name
 
 _FIRST_VARIABLE = re.compile(r"\bCAROUSEL_INPUT\b")
+_MAY_BE_COMMENT = re.compile(r"(?<![^\s;&|()])#.*")
 
 
 class Arity(msgspec.Struct, frozen=True, array_like=True):
@@ -50,18 +52,28 @@ class Naming(NamedTuple):
 
     numbers: set[int]
     names_any: bool
-    is_counted: bool  # they must be enough: it neither takes all nor excuses itself by {input0}
+    is_counted: bool  # they must be enough: it has {input}, or neither takes all nor has {input0}
 
     @classmethod
     def of(cls, command: Sequence[str]) -> "Naming":
-        keys = {key for word in command for key in Scope().keys(word)}
-        numbers = {int(match[1]) for match in map(NUMBERED.fullmatch, keys) if match}
-        names_first = "input" in keys or any(map(_FIRST_VARIABLE.search, command))
-        names_all = not keys.isdisjoint(("inputs", "inputs_file"))
-        names_all |= any("CAROUSEL_INPUTS_FILE" in word for word in command)
-        finds_others = not names_first and (0 in numbers or not numbers)
-        numbers |= {0} if names_first else set()
-        return cls(numbers, bool(numbers or names_all), not (names_all or finds_others))
+        """What may be a comment excuses nothing. Nor does `{inputs}` excuse `{input}`, since a
+        command that has both may only print the former.
+        """
+        numbers, first, every = _named([_MAY_BE_COMMENT.sub("", word) for word in command])
+        all_numbers, any_first, any_every = _named(command)
+        first |= any_first and _named([shell.without_comments(word) for word in command])[1]
+        finds_others = every or 0 in numbers or not (all_numbers or any_first)
+        names_any = bool(all_numbers or any_first or any_every)
+        return cls(numbers | {0} if first else numbers, names_any, first or not finds_others)
+
+
+def _named(words: Sequence[str]) -> tuple[set[int], bool, bool]:
+    """Return the inputs that these words number, and whether they have `{input}` and `{inputs}`."""
+    keys = {key for word in words for key in Scope().keys(word)}
+    numbers = {int(match[1]) for match in map(NUMBERED.fullmatch, keys) if match}
+    first = "input" in keys or any(map(_FIRST_VARIABLE.search, words))
+    every = not keys.isdisjoint(("inputs", "inputs_file"))
+    return numbers, first, every or any("CAROUSEL_INPUTS_FILE" in word for word in words)
 
 
 def first_variable(naming: Naming, paths: Sequence[str], needed: int) -> str:
@@ -107,6 +119,5 @@ def check(command: Sequence[str], arity: Arity) -> None:
         cause = "{input} or $CAROUSEL_INPUT is only" if 0 in numbers else "the command skips"
         raise BadInput(
             f"a task here has several files, and {cause} the first, so others would pass for done"
-            " unread. Write {inputs} for them all, or {input0} if the program finds the others by"
-            " itself or does not need them"
+            " unread. Write {inputs} for them all, and {input0} where the first alone is meant"
         )

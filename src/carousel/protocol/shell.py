@@ -96,6 +96,11 @@ def shown(command: Sequence[str]) -> str:
     return shlex.join(command)
 
 
+def without_comments(lines: str) -> str:
+    """Return the lines less what is surely a comment."""
+    return _COMMENT.sub("", lines)
+
+
 def is_function(command: Sequence[str]) -> bool:
     return FUNCTION in command[:1]
 

@@ -24,6 +24,7 @@ from carousel.worker.orders import GPUS, Answer, Order
 # It is passed as text, since the interpreter may be one in a container.
 HOST = Path(function_host.__file__).read_text()
 MARSHAL_VERSION = 2  # which every Python reads. A list then begins with `[`
+LAST_CALLS = {*range(SAMPLE_TASKS), *(4**n for n in range(16))}  # each is followed by a sample
 
 
 def home_of(scratch: str, shepherd: int) -> str:
@@ -39,7 +40,8 @@ class Resident:
         self._function, self._start = function, start
         self._home = home_of(os.path.dirname(first_folder), os.getpid())
         self._living: tuple[Flock, socket.socket] | None = None
-        self._samples = 0  # first calls in which a process failed
+        self._had_failures = False  # the process's first call
+        self._calls = 0  # of such processes
         os.mkdir(self._home)
         with suppress(FileNotFoundError):
             os.rename(f"{first_folder}/sent", f"{self._home}/sent")
@@ -55,14 +57,19 @@ class Resident:
 
     def call(self, order: Order, values: Values, remind: Reminder) -> Answer:
         """Only a process's first call has the failures of the imports, and so only that can show
-        what is usual. While the leader may need such calls, the process ends after each.
+        what is usual. If a process failed in it, the next calls give further such samples: three
+        in a row, and then ever more rarely, since those three may all have had a bad input.
         """
         is_first = not self._living
         answer = self._call(order, values, remind)
         answer.is_first = is_first
-        if is_first and verdict.handled(answer.handled, excuses.parse(order.may_fail)):
-            self._samples += 1
-            self.renew(order, is_due=self._samples < SAMPLE_TASKS)
+        if is_first:
+            self._had_failures = bool(
+                verdict.handled(answer.handled, excuses.parse(order.may_fail))
+            )
+        if self._had_failures:
+            self._calls += 1
+            self.renew(order, is_due=self._calls in LAST_CALLS)
         return answer
 
     def _call(self, order: Order, values: Values, remind: Reminder) -> Answer:

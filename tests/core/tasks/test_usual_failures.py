@@ -7,7 +7,7 @@ from carousel.core.catalog import doubts, snapshot
 from carousel.core.catalog.usual import Usual
 from carousel.core.durations import Durations
 from carousel.core.tasks.usual_failures import MAX_WAITING
-from carousel.protocol.commands import Amend, SettingsChange
+from carousel.protocol.commands import Amend, Redo, SettingsChange
 from carousel.protocol.worker import Cancel, Report, Resources
 from carousel.sim import workers
 from carousel.sim.workers import Worker
@@ -255,14 +255,65 @@ def test_the_list_is_in_a_checkpoint(failing):
 
 
 @pytest.mark.parametrize("finished", [1, 4])
-def test_a_new_revision_starts_anew(failing, finished):
-    failing(lambda attempt, _: SET_UP if attempt.revision == 1 else {"git:128": 1})
+def test_a_new_revision_may_lack_a_usual_failure_and_puts_no_output_in_doubt(failing, finished):
+    failing(lambda attempt, _: SET_UP | {"git:128": 1} if attempt.revision == 1 else SET_UP)
     site = Site(tidy(12), pools=ONE_SLOT)
     site.submit("reco", each(range(12)))
     site.until(lambda: len(site.runs) > finished)
     site.command(Amend(campaign="reco", command=["other"]))
     site.finish()
-    assert usual(site, revision=2) == {"git:128": 1} and not site.status("reco").failures
+    assert usual(site, revision=2) == SET_UP and not site.status("reco").failures
+    assert not doubts_of(site)
+
+
+@pytest.mark.parametrize("set_up", [{}, SET_UP])
+@pytest.mark.parametrize("were_held", [True, False])
+def test_a_new_revision_that_runs_only_the_cut_inputs_does_not_excuse_them(
+    failing, set_up, were_held
+):
+    failing(lambda attempt, _: set_up | ({"gzip:1": 1} if attempt.task >= 6 else {}))
+    site = Site(tidy(9), pools=ONE_SLOT)
+    site.submit("reco", each(range(9)), retries=0, max_running=1)
+    site.until(lambda: site.status("reco").held == 3 if were_held else len(site.runs) == 6)
+    site.command(Amend(campaign="reco", command=["other"]))
+    if were_held:
+        site.tell("reco", "retry")
+    site.wait(2_000)
+    assert (site.status("reco").committed, site.status("reco").held) == (6, 3)
+    site.command(Amend(campaign="reco", settings=SettingsChange(may_fail=["gzip:1"])))
+    site.tell("reco", "retry")
+    site.until(lambda: site.status("reco").committed == 9)
+
+
+def test_a_redo_with_another_command_does_not_excuse_a_cut_input(failing):
+    failing(lambda attempt, _: CUT if attempt.campaign else SET_UP)
+    site = Works()
+    site.head("reco")
+    site.finish("reco")
+    redo = Redo(campaign="reco", name="fix", tasks=["2"], command=["other"])
+    site.give_redo(redo, {0: np.array([2])})
+    assert run_out(site, "fix").committed == 0
+
+
+@pytest.mark.parametrize("set_up", [{}, SET_UP])
+def test_one_clean_task_puts_the_first_cut_ones_in_doubt_and_refuses_later_ones(failing, set_up):
+    failing(lambda attempt, _: set_up | ({} if 6 <= attempt.task < 10 else {"gzip:1": 1}))
+    site = Site(tidy(11), pools=TWO_HOSTS)
+    site.submit("reco", each(range(11)), retries=0)
+    status = run_out(site)
+    assert (status.committed, status.held) == (10, 1) and usual(site) == set_up
+    assert len(doubts.task_names(site.catalog.campaign("reco"))) == 6 and doubts_of(site)
+
+
+def test_a_clean_redo_puts_the_other_outputs_of_its_revision_in_doubt(failing):
+    failing(lambda attempt, _: SET_UP if attempt.campaign else CUT)
+    site = Works()
+    site.head("reco")
+    site.finish("reco")
+    site.redo("reco", [2])
+    run_out(site, "fix")
+    assert doubts_of(site)[0].message.startswith("5 outputs of reco may be cut off")
+    assert site.status("reco").ending == "held"
 
 
 def test_a_later_call_of_a_function_is_judged_but_is_no_sample(failing):

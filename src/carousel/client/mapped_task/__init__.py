@@ -5,9 +5,12 @@ be able to import it, to say that the versions differ.
 """
 
 import contextlib
+import inspect
 import io
+import os
 import pickle
 import sys
+import tempfile
 from collections.abc import Callable
 from importlib.machinery import ModuleSpec
 from multiprocessing.reduction import ForkingPickler
@@ -30,9 +33,7 @@ _CHECKED: set[Path] = set()  # the folders whose modules this process has compar
 _SETTINGS = contextlib.ExitStack()  # those of the caller's libraries, for one call
 
 
-def pack(
-    function: Any, expect: Callable[[list[Any]], Any] = lambda _: ({}, [], [], False)
-) -> bytes:
+def pack(function: Any, expect: Callable[[list[Any]], Any] = lambda _: ({}, [], False)) -> bytes:
     """`expect` gets the pickle's functions and classes, and returns a `fingerprints.Expected`."""
     code = write(function, packed := io.BytesIO(), is_result=False)
     settings = library_settings.changed()
@@ -43,13 +44,71 @@ def run(task: Any) -> None:
     """Call the function, and write its result. Using a stand-in fails the task, even if caught."""
     host = sys.modules["__main__"]
     try:
-        result = _load(task.sent, task.output / "stand-ins.txt")(*task.inputs, **task.columns)
+        if task.sent not in _CHECKED:  # only once, since a call may change the modules
+            _check_modules(task)
+            _CHECKED.add(task.sent)
+        result = _call(task)
         with open(task.output / RESULT, "wb") as file:
             write(result, file, is_result=True)
         USES.raise_first()
     finally:
         sys.modules["__main__"], USES.path = host, None
         _SETTINGS.close()
+
+
+def _call(task: Any) -> Any:
+    function = _load(task.sent, task.output / "stand-ins.txt")
+    if len(task.inputs) > 1:
+        _check_parameters(function, len(task.inputs))
+    return function(*task.inputs, **task.columns)
+
+
+def _check_parameters(function: Any, inputs: int) -> None:
+    """End the process if a further input would go to a parameter that has a default."""
+    try:
+        parameters = [*inspect.signature(function).parameters.values()]
+    except ValueError:  # a function in C need not tell
+        return
+    for it in parameters[1:inputs]:
+        if it.default is not it.empty and it.kind is not it.KEYWORD_ONLY:
+            sys.exit(
+                f"this task has {inputs} inputs, and the optional parameter `{it.name}` would get "
+                "one, which might pass for done unread. Write `*paths` for all the inputs, or give "
+                "each a parameter with no default"
+            )
+
+
+def _check_modules(task: Any) -> None:
+    """End the process unless the sent modules have the values that the caller has.
+
+    The caller may have tried the function, and so filled a cache. If a value differs, the task
+    therefore tries it too, and compares again. That call's result is never used.
+    """
+    expected = fingerprints.Expected(*_unpack(task.sent)[1])
+    if differing := fingerprints.differing(expected, str(task.sent)):
+        print(f"carousel: calling the function twice, to set {', '.join(differing)}", flush=True)
+        try:
+            _call_aside(task)
+        finally:
+            if differing := fingerprints.differing(expected, str(task.sent)):
+                sys.exit(
+                    "a task imports your modules anew, and so has other values than you in "
+                    f"{', '.join(differing)}. Make such a change in the module's file or inside "
+                    "the function. After an edit of the file, call "
+                    f"importlib.reload({differing[0].rpartition('.')[0]}). If the difference is "
+                    f"harmless, as a cache's is, add to `map` ignore_changes={differing!r}"
+                )
+
+
+def _call_aside(task: Any) -> None:
+    """Call the function with a working folder, an output and counters that are thrown away."""
+    kept = {name: os.environ.get(name, "") for name in ("CAROUSEL_OUTPUT", "CAROUSEL_COUNTERS")}
+    with tempfile.TemporaryDirectory() as aside, contextlib.chdir(aside), _SETTINGS:
+        os.environ.update(CAROUSEL_OUTPUT=aside, CAROUSEL_COUNTERS=os.devnull)
+        try:
+            _call(task)
+        finally:
+            os.environ.update(kept)
 
 
 def _note_exit(output: Path, reason: str) -> None:
@@ -61,20 +120,23 @@ def _note_exit(output: Path, reason: str) -> None:
 vars(run)["note_exit"] = _note_exit  # for worker/function_host.py
 
 
-def _load(sent: Path, uses: Path) -> Any:
-    """Load the function anew, so that no task sees what an earlier one did to its globals.
-
-    The caller's `__main__` becomes this process's, where `pickle` and `inspect` look for it.
-    """
-    python, packed, expected, settings = pickle.loads((sent / FUNCTION).read_bytes())
+def _unpack(sent: Path) -> list[Any]:
+    """Return the function's pickle, what is expected of the modules, and the settings."""
+    python, *parts = pickle.loads((sent / FUNCTION).read_bytes())
     if python != PYTHON:  # its byte code could crash this one, or mean something else
         sys.exit(
             f"the function comes from Python {python}, and {sys.executable} is {PYTHON}: "
             "give `map` a `container`, or an `env` whose PATH leads to the same version"
         )
-    if sent not in _CHECKED:  # only once, since a call may change the modules
-        fingerprints.check(fingerprints.Expected(*expected), str(sent))
-        _CHECKED.add(sent)
+    return [*parts]
+
+
+def _load(sent: Path, uses: Path) -> Any:
+    """Load the function anew, so that no task sees what an earlier one did to its globals.
+
+    The caller's `__main__` becomes this process's, where `pickle` and `inspect` look for it.
+    """
+    packed, _, settings = _unpack(sent)
     USES.path = uses
     KNOWN_CLASSES.clear()  # or it would get the last task's classes again
     main = sys.modules["__main__"] = ModuleType("__main__")

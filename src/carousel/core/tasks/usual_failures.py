@@ -1,7 +1,8 @@
 """Lets a result commit only if no process failed in it more often than is usual for its revision.
 
 Set-up code fails in the same way in every task. A bad input or a bad machine does not. So the usual
-list is what the revision's first three tasks all had, on two hosts.
+list is what all of the revision's results have had. It is in force from three tasks on two hosts.
+It can only get shorter, also from one revision to the next, since that may run only the bad inputs.
 
 Until the list is in force, a result with a failed process waits on its worker and holds no slot.
 The wait ends early if no further task or host can be had, but two attempts must always agree.
@@ -85,10 +86,10 @@ class UsualFailures:
         if (usual and not (usual.counts or counts)) or not _can_win(campaign, result):
             return False
         counts = excuses.without(counts, campaign.spec.may_fail)
+        if not usual and (usual := _list_of(campaign, result.revision)):
+            self._record(campaign, result.revision, usual)
         if result.is_sample:
             usual = self._sample(campaign, result, counts, worker.host.name)
-        else:
-            usual = _list_of(campaign, result.revision)
         excess = usual.excess(counts) if usual else {}
         if not counts or (usual and usual.in_force and not excess):
             return False
@@ -103,10 +104,15 @@ class UsualFailures:
     def _sample(
         self, campaign: Campaign, result: Result, counts: dict[str, int], host: str
     ) -> Usual:
-        before = _list_of(campaign, result.revision) or Usual(counts)
-        usual = before.with_sample(counts, result.task, host, result.attempt)
-        self._has_shortened |= before.in_force and usual.counts != before.counts
-        self._record(campaign, result.revision, usual)
+        """Lower the revision's list, for each member of the family that has run that revision."""
+        revision, sample = result.revision, (result.task, host, result.attempt)
+        before = campaign.facts.usual.get(revision) or Usual(counts)
+        usual = before.with_sample(counts, *sample)
+        self._record(campaign, revision, usual)
+        for member in campaign.family if usual.counts != before.counts else ():
+            if (its := member.facts.usual.get(revision)) and its.in_force:
+                self._has_shortened = True
+                self._record(member, revision, its.with_sample(counts, *sample))
         return usual
 
     def _record(self, campaign: Campaign, revision: int, usual: Usual) -> None:
@@ -148,7 +154,7 @@ class UsualFailures:
 
     def _look(self, wait: _Wait) -> None:
         context, queue, campaign = self._context, wait.queue, wait.queue.campaign
-        usual = _list_of(campaign, wait.revision) or Usual({})
+        usual = campaign.facts.usual.get(wait.revision) or Usual({})
         wait.runs = {run: None for run in wait.runs if run.worker.runs.get(run.attempt) is run}
         is_excused = usual.counts and not excuses.without(usual.counts, campaign.spec.may_fail)
         is_over = usual.in_force or is_excused
@@ -305,11 +311,16 @@ def _can_win(campaign: Campaign, attempt: Result | Run) -> bool:
 
 
 def _list_of(campaign: Campaign, revision: int) -> Usual | None:
-    """Return the campaign's own list, or else what an earlier member of its family has learned."""
+    """Return the campaign's own list, or else its family's latest. A list that another revision has
+    learned needs new samples before it is in force.
+    """
     if usual := campaign.facts.usual.get(revision):
         return usual
-    others = (member.facts.usual.get(revision) for member in reversed(campaign.family))
-    return next((usual.for_a_redo() for usual in others if usual and usual.in_force), None)
+    lists = [it for member in campaign.family for it in member.facts.usual.items()]
+    if not (lists := [it for it in lists if it[0] <= revision]):
+        return None
+    number, latest = max(lists, key=lambda it: (it[0], it[1].in_force))
+    return Usual(latest.counts, not latest.counts or (number == revision and latest.in_force))
 
 
 def _failure(campaign: Campaign, result: Result, excess: dict[str, int], usual: Usual) -> Ended:
