@@ -62,6 +62,11 @@ The wait for a busy second host was first five minutes, for the sake of small re
 **A hang that reading found.** A worker offers 4 MiB of results at a time. Two waiting results with long lists of files would have kept the third from being offered. The verdict `waiting` frees that allowance.
 A worker also starts nothing once it keeps 1,000 results, so one campaign's wait could have stopped it for all. A host with 64 waiting results is now barred from that campaign until the list is known.
 
+### The list only shrinks
+
+A second model tester got [cut outputs to commit in two ways](bugs/usual-list-learns-from-cut-inputs.md), since a list was learned from a few tasks that need not be typical.
+Now every sample lowers the list, however late, and a new revision starts from the last one's list. That entry has the options and the cost.
+
 ## Where the code departs from the prototype
 
 - **The filters and Java are excused beside `may_fail`, and not in its default.** 0.5.0 told owners to write the whole list, as in `["grep:1", "diff:1", "cmp:1", "ls:2"]`. With a new default, each such file would have lost `zcat x | head`.
@@ -143,11 +148,13 @@ If the first host is idle and every other runs a long task, the wait still lasts
 
 Each proof is a pair of tasks, one faulty and one sound, that give a worker the same observations. A rule sees only observations, so it treats both alike.
 
-1. **A failure that every sampled task has.** `cat {input} extra && echo` is faulty if `extra` must exist, and sound if it is optional. The text, the calls, the statuses and the bytes are the same.
+1. **A failure that every task has.** `cat {input} extra && echo` is faulty if `extra` must exist, and sound if it is optional. The text, the calls, the statuses and the bytes are the same.
    Only the owner knows, and so `status` shows the list. A one-task campaign with a cut input is the same case. So is a fault that takes the place of a usual failure, in the same program and with the same status.
+   A second reading found this proof sound. A rule could still refuse both twins for some programs, say by never learning a failure of `gzip`. That list would be a guess, and would fail `zcat x || cat x`, so it was not added.
 2. **An error after which no process fails.** A sourced `echo "rate $((n / seconds))" >&2` divides by zero in a quick task, whose output is whole. A sourced `echo $((08)) > out` loses a line.
    Bash drops one command in both, before that has made any call which could show what it was for. A builtin that fails under a sourced `set +e` is alike.
    [What was tried](bugs/sourced-file-goes-on-after-error.md) in Bash itself gave other wrong results.
+   This proof claimed too much. Bash names an error of arithmetic in the log, so both twins can be refused, as they are in a script's own lines. They now are. The limit stands where that message is hidden.
 3. **A program that gets an error, ignores it and exits with 0.** Only a stop at each system call would show the error. A probe for an optional file makes the same call, and gets the same error.
 4. **A filter with other work.** `sed 'w all' | head` cuts `all`, which matters only if `all` is a result and no scratch copy. [Watching its files](lost-readers.md) failed sound scripts, and still let three cut ones commit.
 

@@ -1,6 +1,6 @@
 # A mapped task ignores what the notebook has set in a module
 
-Found by a model tester, in a Jupyter kernel on a real cluster. 0.5.0 has it too, by reasoning: it also sends a module by its name. **It is ended for the common cases. The rest is [a proven limit](#what-no-rule-can-decide).**
+Found by a model tester, in a Jupyter kernel on a real cluster. 0.5.0 has it too, by reasoning: it also sends a module by its name. **The rule below missed changes, and [has been replaced](map-misses-changes.md).**
 
 **How it showed.** After `mylib.THRESHOLD = 3`, `mylib.count` gave 30 by hand and 21 in a task, with no error. So did a setter, a settings dict, a registry, a patched function and a subclass of the module's class.
 The manual warned of it, but these are the plainest ways to tune an analysis.
@@ -47,7 +47,7 @@ A checksum of a weak password could be matched by guessing. It is sent only if t
 - **State need not be in Python.** `np.seterr` is kept in C, and ROOT's in its interpreter. Each library has its own way to read it, or none. So only a list of known settings is possible, and any list is incomplete.
 - **What a function reads is known only by running it.** A name can be computed.
 
-Dask, Spark and `multiprocessing` with `spawn` import modules anew too. The manual has the limit, and two tests that are expected to fail show it.
+Dask, Spark and `multiprocessing` with `spawn` import modules anew too. The manual has the limit.
 
 ## The second rule, which this replaced
 

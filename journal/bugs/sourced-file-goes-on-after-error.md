@@ -1,6 +1,6 @@
 # A script goes on after an error in arithmetic under `source` or `eval`
 
-**A limit**, which [no rule can decide](../cut-outputs.md#what-no-rule-can-decide). The manual states it, and its test now expects the commit.
+**Ended where Bash's message reaches the log.** The rest is [a limit](../cut-outputs.md#what-no-rule-can-decide), which the manual states.
 
 **Found** by a model tester. A sourced loop over `$((08))` commits two of its four lines.
 
@@ -16,4 +16,9 @@ Bash's message in the log is no guide either. The handled `r=$(echo $((1/0))) ||
 
 **The twin.** A sourced `echo "rate $((n / seconds))" >&2` has this error whenever a task is quick, and its output is whole. 0.4.0 commits it. Bash drops one command in both cases, before that has made any call which could show what it was for.
 
-**Test.** `tests/worker/test_bash_rules.py`, which is expected to fail.
+**Fix.** The twin shows that no rule can spare the sound line. It does not show that the error must pass, and the same line already failed in the script itself.
+So a shepherd looks for Bash's message in all that a command prints, and fails the attempt unless `may_fail` has `arithmetic:1`. That also covers a `bash FILE` that the script runs.
+Messages of `((`, `[[` and `let` are spared, since those give a status. Of 16 kinds of bad line that were sourced under `bash -e`, nine went on, and all nine printed that message. Four of those were the spared kinds.
+The twin and the handled `r=$(...) || r=0` now need the entry. A message that goes to a file, or is in another language, is still missed.
+
+**Test.** `tests/worker/test_bash_rules.py`.

@@ -72,14 +72,22 @@ async def test_a_failure_after_which_a_script_goes_on_is_unusual(bench, lines):
 @pytest.mark.parametrize(
     "lines",
     [
-        OCTAL + "source ./s",
-        OCTAL + 'eval "$(cat s)"',
+        OCTAL + "source ./s 2> log",
         "echo 'f() { set +'e'; }; g() { false; :; }' > s; source ./s; f; g",
     ],
 )
 async def test_an_error_after_which_no_process_fails_is_not_seen(bench, lines):
     """The manual states this limit. The last test here has sound lines that look the same."""
     assert await commits(bench, lines) and not bench.handled
+
+
+@pytest.mark.parametrize(
+    "lines", ["source ./s", 'eval "$(cat s)"', "bash -e s", "source ./s; seq 100000 >&2"]
+)
+async def test_a_command_that_bash_skips_for_its_arithmetic_fails_unless_excused(bench, lines):
+    why = await bench.fail(SCRIPT, f"{OCTAL}{lines}\necho", ">", "x")
+    assert "skipped a command" in why.cause and "arithmetic:1" in why.log_tail
+    assert await commits(bench, OCTAL + lines, may_fail=["arithmetic:1"])
 
 
 @needs_tcsh
@@ -148,6 +156,7 @@ async def test_what_the_manual_advises_does_stop_it(bench, lines):
         'grep -q a <<< "$(which absent)" || true; echo $(expr 1 - 1)',
         "echo 'set-up() { :; }' > s; source s; trap : USR1; kill -USR1 $$",
         "if ! true; then :; else :; fi",
+        "((08)) || let 08 || [[ 08 -eq 1 ]] || true",
     ],
 )
 async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
@@ -159,7 +168,7 @@ async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
     [
         "md5sum {input} > sum; echo > {input}; md5sum -c sum > {output}/report && : > {output}/ok",
         'echo "$(cat {input} optional)" > {output}/all',
-        "printf 'echo rate $((9 / 0)) >&2\\necho' > s; source ./s",
+        "printf 'echo rate $((9 / 0))\\necho' > s; source ./s &> log",
         "main() { rm absent; echo; }; main || exit 1",
         "echo 'f() { set +'e'; }; g() { which absent; set -e; }' > s; source ./s; f; g",
     ],

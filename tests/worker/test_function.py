@@ -243,7 +243,9 @@ async def test_each_call_reports_its_own_failed_processes(bench, call):
 
 
 @pytest.mark.parametrize("call", [True], indirect=True)
-async def test_imports_with_a_failed_process_are_repeated_for_further_samples(bench, call, tmp_path):
+async def test_imports_with_a_failed_process_are_repeated_for_further_samples(
+    bench, call, tmp_path
+):
     (tmp_path / "reco.py").write_text(f"{MODULE}subprocess.run('false')")
     told = []
     for _ in range(6):

@@ -21,6 +21,7 @@ PREEMPTION_NOTICE_S = 2.0
 MOST_HAND_BACKS = 10
 WHERE = dict.fromkeys(("stage", "child"), "in a pipeline")  # a child, if its pipe has broken
 WHERE |= dict.fromkeys(("job", "orphan"), "in the background")
+WHERE["expansion"] = "in Bash, which skipped a command"
 
 
 class Suspicious(NoResult):

@@ -29,7 +29,7 @@ from carousel.worker.log import Log
 from carousel.worker.orders import Answer, LogEnd, Order, Setup
 from carousel.worker.spawning import Child
 from carousel.worker.tether import READ_BYTES, Tether
-from carousel.worker.verdict import End
+from carousel.worker.verdict import BAD_ARITHMETIC, End
 
 LOG_TAIL_BYTES = 4_096
 LIVE_TAIL_BYTES = 16_384
@@ -211,13 +211,14 @@ class Flock:
             return Answer(f"the log cannot be kept: {error}", errno=error.errno)
         removed_in, self._tracer.removed_in = self._tracer.removed_in, set()
         handled, self._tracer.handled = self._tracer.handled, Counter()
+        printed = self._printed
         before_s, self._cpu_s = self._cpu_s, self._tracer.cpu_s() if self._traced else 0
         return Answer(
-            self._printed.end(LOG_TAIL_BYTES),
+            printed.end(LOG_TAIL_BYTES),
             status,
             traced=self._traced,
             signalled=signalled,
-            ends=self._ends(),
+            ends=self._ends() + [BAD_ARITHMETIC] * (status == 0 and printed.has_bad_arithmetic),
             handled=handled,
             cut_short=self._tracer.cut_short,
             given_up=self._given_up and status is None,

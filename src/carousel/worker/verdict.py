@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 # Who learns a process's status. A `child` hands it to its parent, which decides what it means. A
 # shell drops that of a `stage` (before a `|`, or a `<(...)`) and that of a `job` (`&` or `>(...)`).
 # Nobody has waited for an `orphan`.
-Role = Literal["child", "stage", "job", "orphan"]
+Role = Literal["child", "stage", "job", "orphan", "expansion"]
 # Which of the command's own processes told it to end. `itself` is for a signal to its whole group,
 # and for one from a process that it has started.
 Stopper = Literal["", "another", "itself"]
@@ -45,6 +45,9 @@ class End(NamedTuple):
     def is_handled(self) -> bool:
         """Whether it has left a status for its parent to judge, with no crash or broken pipe."""
         return self.role == "child" and (self.status > 0 or bool(self.stopped_by))
+
+
+BAD_ARITHMETIC = End("arithmetic", 1, "expansion")  # no process, but `may_fail` can name it
 
 
 def failures(ends: Iterable[End], may_fail: Container[tuple[str, int]]) -> list[End]:
