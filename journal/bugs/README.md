@@ -1151,3 +1151,6 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [checker-sees-rereads-under-load](checker-sees-rereads-under-load.md) | The checker reported second reads that never happened, on a loaded machine |
 | [kept-mapping-sees-next-input](kept-mapping-sees-next-input.md) | A mapping that a function kept showed the next task's input |
 | [site-disk-released-by-many](site-disk-released-by-many.md) | The site's disk: a claimed file was released, and a stub passed for its file |
+| [map-misses-changes](map-misses-changes.md) | `map` missed changes to a sent module |
+| [mention-of-inputs-passes-for-reading](mention-of-inputs-passes-for-reading.md) | A mention of the other inputs passed for reading them |
+| [usual-list-learns-from-cut-inputs](usual-list-learns-from-cut-inputs.md) | The usual list was learned from cut inputs |
