@@ -52,12 +52,8 @@ def leases(folder, client, options):
     with timed("leases", options), client.leases("lent", folder / "lent", options.at_most) as lent:
         for batch in lent.batches():
             for lease in batch:
-                shutil.copy(lease.input, lease.output / "copy")
-            if hasattr(lent, "commit"):
-                lent.commit(batch)
-            else:  # release 0.5.0
-                for lease in batch:
-                    lease.commit()
+                shutil.copyfile(lease.input, lease.output / "copy")
+                getattr(lease, "commit_later", lease.commit)()  # release 0.5.0 lacks the first
     if client.campaign("lent").committed != options.files:
         sys.exit("some leases have not committed")
 

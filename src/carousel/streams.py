@@ -194,7 +194,7 @@ def read_back(path: Path, *, flushed: bool = False) -> tuple[bytes | None, str]:
     """
     if not stat.S_ISREG(path.lstat().st_mode):
         return None, ""
-    with open(os.open(path, os.O_RDONLY | os.O_NOFOLLOW), "rb") as file:
+    with FileIO(os.open(path, os.O_RDONLY | os.O_NOFOLLOW)) as file:
         if not flushed:  # a disk that has turned read-only refuses even a needless fsync
             os.fsync(file)
         drop_cache(file.fileno())

@@ -198,7 +198,7 @@ def test_a_reader_and_the_viewer_may_list_but_not_get(carousel, tmp_path):
             asyncio.run(read_a_staged_file("ann", size))
 
 
-@pytest.mark.parametrize("name", ["../../x", "/a/../../x", "//x", "a/./\n"])
+@pytest.mark.parametrize("name", ["../../x", "/a/../../x", "//x", "a/./\n", "..", "/"])
 def test_no_name_leads_out_of_the_folder(tmp_path, name):
     assert Path(downloads.local_path(tmp_path, name)).resolve().is_relative_to(tmp_path)
 

@@ -64,6 +64,14 @@ def take(leases, count):
     return taken
 
 
+def test_commits_that_nobody_waits_for_are_durable_once_the_leases_are_closed(carousel):
+    submit(carousel, "later")
+    with carousel.engine.leases("later") as leases:
+        verdicts = [lease.commit_later(lease.name) for lease in take(leases, FILES)]
+    assert [verdict.result(0) for verdict in verdicts] == [True] * FILES
+    assert outputs(carousel, "later") == {str(n): f'"{n}"' for n in range(FILES)}
+
+
 @pytest.mark.parametrize("call", ["flush", "check"])
 def test_a_lease_whose_disk_has_lost_a_write_is_lent_again(carousel, monkeypatch, call):
     def refuse_once(path):

@@ -8,13 +8,16 @@ import asyncio
 import contextlib
 import hashlib
 import os
+import re
 import secrets
 import socket
 import stat
 import time
+import zlib
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from io import FileIO
 from pathlib import Path
 
 import polars as pl
@@ -31,19 +34,22 @@ from carousel.inputs import selection
 from carousel.protocol.commands import DOWNLOAD, CampaignSpec, ChangeCampaign
 from carousel.protocol.paths import render
 from carousel.protocol.status import CampaignStatus
-from carousel.protocol.worker import lease_pool
+from carousel.protocol.worker import Input, lease_pool
 from carousel.storage.client import SMALL_BYTES, StorageClient, Stored
 from carousel.waits import first, in_thread
-from carousel.worker import pilot
+from carousel.worker import pilot, writeback
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.node import Offer, Worker
 
-SLOTS = 128
+# The leader hands over about so many bytes of files at a time. They then count as running, and not
+# against the limit on what a slow reader may keep waiting in the buffer.
+HELD_BYTES, MOST_HELD = 64 << 20, 1_000
 LARGE_AT_ONCE = 8  # files that each take a connection and a thread
 CHECKS_AT_ONCE = 8
 CANCEL_S = 5.0  # if that takes longer, the leader cancels the request by itself
 MAX_PROBLEMS = 20
 CHECKSUMS = ".carousel-checksums"  # in the folder: those of files that the inventory has none for
+_NEEDS_CARE = re.compile(r"[^ -~]|//|/$|(^|/)\.")
 _NO_OUTPUT = Stored(0, hashlib.sha256().digest(), [], [])
 
 Arrival = Callable[[str, CarouselError | None], object]  # hears of a file, or why it will not come
@@ -90,10 +96,13 @@ class Download:
         for entry in await in_thread(partial(self._already_there, entries)):
             result.already_there += 1
             self._settle(entry, None)
-        with own_folder(self._folder, ".carousel-get", 0o777) as self._drafts:
+        with (
+            own_folder(self._folder, ".carousel-get", 0o777) as self._drafts,
+            writeback.watching(self._folder) as since,
+        ):
             while self._wanted:
                 await self._request(watch, priority)
-        await in_thread(partial(files.sync_all, self._folder))
+            await in_thread(partial(writeback.check_all, self._folder, since))
         return result
 
     def _already_there(self, entries: Sequence[Entry]) -> list[Entry]:
@@ -130,6 +139,8 @@ class Download:
         table = selection.pack(selection.Rules(kind="paths", source="the files to get"), rows)
         spec = CampaignSpec(name=name, command=[DOWNLOAD], priority=priority)
 
+        slots = min(max(HELD_BYTES * result.files // (result.bytes + 1), LARGE_AT_ONCE), MOST_HELD)
+
         def tell(news: list[CampaignStatus] | Unavailable) -> None:
             result.request = None if isinstance(news, Unavailable) else news[0]
             watch(result)
@@ -147,7 +158,7 @@ class Download:
             await client.submit((spec, table))
             async with StorageClient(client.site, self._role) as storage:
                 offer, events = (
-                    Offer(socket.gethostname(), lease_pool(name), SLOTS),
+                    Offer(socket.gethostname(), lease_pool(name), slots),
                     EventLog(None, ""),
                 )
                 worker = Worker(client.site, offer, self, storage, events, role=self._role)
@@ -180,14 +191,13 @@ class Download:
         """Take one staged file, as the worker's runner."""
         (source,) = job.attempt.inputs
         if entry := self._wanted.get(source.path):  # or else an earlier attempt has brought it
-            draft = self._drafts / str(job.attempt.attempt)
+            draft = f"{self._drafts}/{job.attempt.attempt}"
             try:
-                async with self._lanes if source.size > SMALL_BYTES else contextlib.nullcontext():
-                    adler32 = await storage.fetch_to(source, draft, INPUT_PATIENCE_S)
+                adler32 = await self._fetch(storage, source, draft)
                 job.fetched = True
                 await self._place(entry, draft, source.size, adler32)
             except CarouselError as error:
-                draft.unlink(missing_ok=True)
+                Path(draft).unlink(missing_ok=True)
                 raise NoResult("input", f"input {error.code}", str(error)) from error
             except Exception as error:  # a full disk, say, which the next file would meet too
                 if isinstance(error, OSError):
@@ -201,10 +211,20 @@ class Download:
 
         return Output(_NO_OUTPUT, again)
 
-    async def _place(self, entry: Entry, draft: Path, size: int, adler32: int) -> None:
+    async def _fetch(self, storage: StorageClient, source: Input, draft: str) -> int:
+        """Return the checked file's Adler-32. For a small file, a `Path` would cost a third more."""
+        if source.size > SMALL_BYTES or source.mirrors:
+            async with self._lanes:
+                return await storage.fetch_to(source, Path(draft), INPUT_PATIENCE_S)
+        data = await storage.fetch(source, INPUT_PATIENCE_S)
+        with FileIO(draft, "w") as file:
+            streams.write_all(file, data)
+        return zlib.adler32(data)
+
+    async def _place(self, entry: Entry, draft: str, size: int, adler32: int) -> None:
         path, error = self.path_of(entry.name), None
         if size != entry.size or entry.adler32 not in (None, adler32):
-            draft.unlink()
+            os.unlink(draft)
             changed = f"the inventory's entry for {entry.name} has just changed: get it again"
             return self._settle(entry, Conflict(changed))
         if entry.adler32 is None:
@@ -214,9 +234,9 @@ class Download:
             if (folder := os.path.dirname(path)) not in self._made:
                 os.makedirs(folder, exist_ok=True)
                 self._made.add(folder)
-            (os.replace if self._overwrite else move_to_free_name)(draft, Path(path))
+            (os.replace if self._overwrite else move_to_free_name)(draft, path)
         except (FileExistsError, IsADirectoryError, NotADirectoryError):
-            draft.unlink()
+            os.unlink(draft)
             if await in_thread(partial(_adler32_of, path, size)) != adler32:
                 error = _in_the_way(path)
         self._settle(entry, error)
@@ -238,6 +258,8 @@ class Download:
 
 def local_path(folder: Path, name: str) -> str:
     """Return where a file of the inventory goes. No name leads out of the folder."""
+    if not _NEEDS_CARE.search(name):
+        return f"{folder}/{name.removeprefix('/')}"
     return f"{folder}/{render('{file}', file=files.in_utf8(name))}"
 
 
@@ -270,11 +292,7 @@ def _adler32_of(path: str, size: int) -> int | None:
         return None
     if not stat.S_ISREG(facts.st_mode) or facts.st_size != size:
         return None
-    checksum = streams.Adler32()
-    with open(path, "rb", buffering=0) as file:
-        while data := file.read(min(size, streams.CHUNK_BYTES)):
-            checksum.update(data)
-    return checksum.value
+    return streams.adler32_of(path)
 
 
 def _in_the_way(path: str) -> Conflict:

@@ -8,7 +8,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from itertools import takewhile
+from itertools import chain, takewhile
 from pathlib import Path, PurePosixPath
 from typing import Any
 
@@ -180,14 +180,17 @@ class Fetch:
             for first in range(0, len(self._verified), BATCH_ROWS):
                 batch = self._verified[first : first + BATCH_ROWS]
                 folders = {self._folder}
-                flaws = threads.map(_flaw, (its for _, its in batch))
+                size = -(-len(batch) // (4 * AT_ONCE))  # a job for each output would cost as much
+                parts = (batch[at : at + size] for at in range(0, len(batch), size))
+                flaws = chain.from_iterable(threads.map(_flaws, parts))
                 for (task, its), flaw in zip(batch, flaws, strict=True):
                     if flaw:
                         self._fail(task, flaw)
                         self._result.files -= len(its)
                     for file in () if flaw else its:
                         folders.update(takewhile(self._folder.__ne__, Path(file.path).parents))
-                list(threads.map(files.sync, folders))
+                listed = list(folders)
+                list(threads.map(_sync_each, (listed[at::AT_ONCE] for at in range(AT_ONCE))))
 
     def _deal_with_superseded(self, valid: Path, root: str, superseded: Path) -> None:
         """Only a file that still has a superseded output's content is ever taken for one."""
@@ -278,6 +281,15 @@ def _is_empty_folder(path: Path) -> bool:
     return path.is_dir() and not (path.is_symlink() or any(path.iterdir()))
 
 
+def _sync_each(folders: list[Path]) -> None:
+    for folder in folders:
+        files.sync(folder)
+
+
+def _flaws(outputs: list[tuple[str, list[_File]]]) -> list[Exception | None]:
+    return [_flaw(its) for _, its in outputs]
+
+
 def _flaw(its: list[_File]) -> Exception | None:
     """Say why the disk lacks one of these files, if it does. Two paths may be one file."""
     try:
@@ -289,17 +301,17 @@ def _flaw(its: list[_File]) -> Exception | None:
     return None
 
 
-def move_to_free_name(draft: Path, path: Path) -> None:
+def move_to_free_name(draft: Path | str, path: Path | str) -> None:
     """A link never replaces. Where the disk has none, an empty file takes the name first."""
     try:
         os.link(draft, path)
     except FileExistsError:
         raise
     except OSError:
-        path.touch(exist_ok=False)
-        draft.replace(path)
+        Path(path).touch(exist_ok=False)
+        os.replace(draft, path)
     else:
-        draft.unlink()
+        os.unlink(draft)
 
 
 def _in_the_way(path: Path) -> Conflict:

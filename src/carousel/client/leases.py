@@ -10,6 +10,7 @@ import socket
 import tempfile
 from collections import deque
 from collections.abc import Callable, Coroutine, Iterator, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any, Self
@@ -29,6 +30,7 @@ from carousel.protocol.status import CampaignStatus
 from carousel.protocol.template import Template
 from carousel.protocol.worker import lease_pool
 from carousel.storage.client import StorageClient
+from carousel.storage.survey import Survey, survey
 from carousel.waits import first, in_thread
 from carousel.worker import pilot, writeback
 from carousel.worker.collect import collect
@@ -43,6 +45,7 @@ from carousel.worker.removal import remove_tree
 MAX_LEASES = 10_000
 PARALLEL_LEASES = 8  # whose inputs are being fetched
 GATHER_S = 1.0  # a batch waits so long for leases whose inputs are being fetched
+CLOSING_S = 30.0  # for the verdicts on leases that have been answered
 HOPEFUL_POLLS = 5  # a single poll may fall between two probes
 RECEIPT = "receipt.json"
 CAUSE_CHARACTERS, LOG_CHARACTERS = 200, 4_096
@@ -91,14 +94,29 @@ class Lease(WithInputs):
 
         Return True once that is durable, or False if the lease has lapsed or another has won.
         """
+        won: bool = self._run(self._end(None, *self._encoded(receipt, counters)))
+        return won
+
+    def commit_later(
+        self, receipt: object = None, counters: Mapping[str, object] | None = None
+    ) -> "Future[bool]":
+        """Do as `commit`, but return at once, so that many commits share one entry of the log."""
+        texts = self._encoded(receipt, counters)
+        if self._won.done():  # the loop may be gone
+            (known := Future[bool]()).set_result(self.commit(receipt, counters))
+            return known
+        return asyncio.run_coroutine_threadsafe(self._end(None, *texts), self._won.get_loop())
+
+    def _encoded(
+        self, receipt: object, counters: Mapping[str, object] | None
+    ) -> tuple[bytes | None, str]:
         if cause := self._why_incomplete("lease"):
             raise BadInput(cause)
         try:
             encoded = None if receipt is None else msgspec.json.encode(receipt, enc_hook=_plain)
         except (TypeError, ValueError, OverflowError) as error:
             raise BadInput(f"a receipt must be fit for JSON: {error}") from None
-        won: bool = self._run(self._end(None, encoded, encode((counters or {}).items())))
-        return won
+        return encoded, encode((counters or {}).items())
 
     def fail(self, cause: object, log: str = "", exit_code: int | None = None) -> None:
         """Use one of the task's retries. `failures` groups by the cause, and shows the log."""
@@ -119,7 +137,7 @@ class Lease(WithInputs):
             raise Unavailable(f"{self!r} got no verdict: the manifest says if it has committed")
         return won
 
-    async def _names_to_store(self, time_limit_s: float | None) -> list[str]:
+    async def _output_to_store(self, time_limit_s: float | None) -> Survey:
         """Wait for the holder to commit, and list the output. Raises NoResult otherwise."""
         try:
             async with asyncio.timeout(time_limit_s):
@@ -128,19 +146,19 @@ class Lease(WithInputs):
         except TimeoutError:
             raise NoResult("failed", "time limit", "the lease lapsed", exceeded="time") from None
         try:
-            return await in_thread(self._checked_names)
+            return await in_thread(self._checked_output)
         except NoResult as fault:
             self._fault = fault
             raise
 
-    def _checked_names(self) -> list[str]:
+    def _checked_output(self) -> Survey:
         """Raises OSError if the disk has lost a write to an input or to the output."""
         check_counters(self._rules, self._counters, "")
         for path in self._paths:
             writeback.check(path)
         for name in (names := self._add_receipt()):
             writeback.flush(str(self.output / name))
-        return names
+        return survey(self.output, names)
 
     def _add_receipt(self) -> list[str]:
         sizes, tree = collect(self.output, [], "")
@@ -184,6 +202,8 @@ class _Lender:
     def __init__(self, folder: Path, run: Run) -> None:
         self.ready: deque[Lease] = deque()
         self.fetching = self.taken = 0
+        self.out: set[Lease] = set()  # until each has its verdict, or has lapsed
+        self.remover = ThreadPoolExecutor(1)  # more threads would only fight for the interpreter
         self.verdicts = _Verdicts()
         self.changed = asyncio.Event()
         self._folder, self._run = folder, run
@@ -194,16 +214,18 @@ class _Lender:
 
     async def run(self, job: Job, storage: StorageClient) -> Output:
         folder = self._folder / str(job.attempt.attempt)
-        lease = Lease(job, folder, self._run)
+        self.out.add(lease := Lease(job, folder, self._run))
+        lease._won.add_done_callback(lambda _: self.out.discard(lease))
         try:
             await self._fetch(job, lease, storage)
             self.taken += 1
             try:
-                names = await lease._names_to_store(job.payload.time_limit_s)
+                output = await lease._output_to_store(job.payload.time_limit_s)
             finally:
                 self.taken -= 1
+            names = [file.name for file in output.files]
             store = partial(storage.store_files, job.key, lease.output, names)
-            stored = await store()
+            stored = await store(known=output)
         except BaseException:
             lease.lapsed = True
             lease._won.set_result(False)
@@ -212,7 +234,7 @@ class _Lender:
 
         def discard() -> None:
             lease._won.set_result(self.verdicts.accepted.pop(lease.attempt))
-            asyncio.get_running_loop().run_in_executor(None, remove_tree, str(folder))
+            self.remover.submit(remove_tree, str(folder))
 
         self.verdicts.accepted[lease.attempt] = None
         return Output(stored, store, discard, (None, None, lease._counters, lease._tree))
@@ -308,6 +330,7 @@ class Leases:
             mode, parent = 0o777 if parent else 0o700, parent or Path(tempfile.gettempdir())
             folder = stack.enter_context(own_folder(parent.absolute(), "carousel-leases", mode))
             self._lender = _Lender(folder, self._unless_closed)
+            stack.push_async_callback(in_thread, self._lender.remover.shutdown)
             storage = StorageClient(site, "worker")
             stack.push_async_callback(storage.close)
             offer = Offer(f"leases@{socket.gethostname()}", lease_pool(root), at_most)
@@ -365,6 +388,8 @@ class Leases:
         return batch
 
     async def _close(self) -> None:
+        if answered := [lease._won for lease in self._lender.out if lease._answer.done()]:
+            await asyncio.wait(answered, timeout=CLOSING_S)
         for task in (self._ending, self._working):
             task.cancel()
             await asyncio.gather(task, return_exceptions=True)
