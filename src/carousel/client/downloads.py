@@ -212,7 +212,7 @@ class Download:
         return Output(_NO_OUTPUT, again)
 
     async def _fetch(self, storage: StorageClient, source: Input, draft: str) -> int:
-        """Return the checked file's Adler-32. For a small file, a `Path` would cost a third more."""
+        """Return the checked file's Adler-32. A small file is spared the cost of a `Path`."""
         if source.size > SMALL_BYTES or source.mirrors:
             async with self._lanes:
                 return await storage.fetch_to(source, Path(draft), INPUT_PATIENCE_S)
