@@ -240,6 +240,7 @@ class Timers(Strict, frozen=True, kw_only=True):
 class Cluster(Strict, frozen=True, kw_only=True):
     format: int = FORMAT
     id: str  # drawn by `init`, so that a node never joins the wrong cluster
+    name: Name | None = None  # for people: notices and the page have it
     cap_bytes: Annotated[int, Meta(ge=1, le=2**62)]
     pools: list[Name]
     consensus: Literal["etcd", "local"]
@@ -261,6 +262,10 @@ class Cluster(Strict, frozen=True, kw_only=True):
     library: dict[Name, AnyTapeConfig] | None = None  # further ones, beside `tape`
     endpoint: list[Endpoint] | None = None
     timers: Timers = msgspec.field(default_factory=Timers)
+
+    @property
+    def label(self) -> str:
+        return self.name or f"{self.id[:8]} at {self.coordinator[0].host}"
 
     @property
     def libraries(self) -> dict[str, AnyTapeConfig]:
@@ -377,6 +382,7 @@ class Site:
         self.folder = folder.resolve()
         self._stamp = files.stamp(folder / FILE_NAME)
         self.cluster = self._written = _load(folder / FILE_NAME)
+        self.unreadable = ""  # why the last `reread` failed
         self.proxy: str | None = None  # see `net.proxy`
         self.adds_coordinators = True  # a coordinator keeps to those that it started with
 
@@ -408,8 +414,9 @@ class Site:
         if stamp != self._stamp:
             self._stamp = stamp
             try:
-                self._written = _load(self.folder / FILE_NAME)
+                self._written, self.unreadable = _load(self.folder / FILE_NAME), ""
             except (CarouselError, OSError) as error:
+                self.unreadable = str(error)
                 log.warning("keeping the addresses that were read before", extra={"cause": error})
             self.learn([node for node in self._written.coordinator if node not in before])
         return self._written

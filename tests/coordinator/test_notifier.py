@@ -43,7 +43,8 @@ async def test_only_a_replaced_leader_keeps_a_notice_back(
         leader.engine.notices.hooks = {"hook": SimpleNamespace(spec=spec, queue=queue, maker="")}
         leader.engine.context.catalog.site.restored_floor = 0
         leader.confirm, leader.feed = confirm_late, lambda *_: queue.pop()
-        await notifier.Notifier(leader, None, tmp_path)._send(spec)
+        site = SimpleNamespace(folder=tmp_path, cluster=SimpleNamespace(label="helix"))
+        await notifier.Notifier(site, leader, None)._send(spec)
     assert not told.exists() if is_replaced else json.loads(told.read_text())["id"] == "1"
 
 

@@ -16,7 +16,7 @@ from tests.support.sites import until
 
 
 async def test_those_who_ask_together_share_an_answer_and_nobody_gets_an_older_one(site):
-    watch, leader, answers = Watch(site, "c1", Mock()), Mock(), itertools.count()
+    watch, leader, answers = Watch(site, "c1", site.data("c1"), Mock()), Mock(), itertools.count()
     watch._status = lambda _, campaigns: (next(answers), campaigns)
     ask = watch._shared_status
 

@@ -77,6 +77,7 @@ FirstPortOption = Annotated[
 
 def init(
     cap: Annotated[str, typer.Option(metavar="SIZE", help="The buffer's cap, in all.")] = "10GB",
+    name: Annotated[str | None, common.option("NAME", "For notices and the page.")] = None,
     archive: ArchiveOption = None,
     site_buffer: SiteBufferOption = False,
     coordinators: Annotated[
@@ -118,15 +119,14 @@ def init(
 
     members = _hosts("--coordinators", coordinators or _default_coordinators(), 1, MAX_COORDINATORS)
     pools = list(dict.fromkeys(pool or ["default"]))
-    workers = [
-        WorkerConfig(name=f"w{n}", pool=name, slots=slots) for n, name in enumerate(pools, 1)
-    ]
+    workers = [WorkerConfig(name=f"w{n}", pool=it, slots=slots) for n, it in enumerate(pools, 1)]
     if archive and drive:
         raise BadInput("--archive names a plain folder, which has no kind of drive: drop --drive")
     disk = str(cluster.resolve() / "tape-disk") if site_buffer else None
     library = LibraryConfig(drives=drives, drive=drive, time_scale=time_scale, disk=disk)
     site = init.create(
         cluster,
+        name=name,
         cap_bytes=units.parse_size(cap),
         coordinators=members,
         storage=_hosts("--storage", storage, 2, MAX_STORAGE_NODES),
@@ -203,7 +203,8 @@ def up(
     """Start every node on this machine that is not running, and wait until they work together."""
     from carousel.config import Site
     from carousel.errors import CarouselError
-    from carousel.site.local import RUN_FOLDER, LocalCluster, Stragglers
+    from carousel.net.node_reports import RUN_FOLDER
+    from carousel.site.local import LocalCluster, Stragglers
 
     site = Site(cluster)
     local = LocalCluster(site, detached=not foreground)

@@ -19,12 +19,13 @@ def coordinator(
     from carousel.consensus.open import move_founder
     from carousel.coordinator import node
     from carousel.net import process
+    from carousel.net.node_reports import reporting
 
     site = Site(cluster)
     site.coordinator(name)
     if data:
         move_founder(site, name, data)
-    process.run(name, node.run(site, name, data or site.data(name)))
+    process.run(name, reporting(site, name, node.run(site, name, data or site.data(name))))
 
 
 def storage(
@@ -36,11 +37,13 @@ def storage(
     """Run a storage node: a share of the buffer, and an output area."""
     from carousel.config import Site
     from carousel.net import process
+    from carousel.net.node_reports import reporting
     from carousel.storage import node
 
     site = Site(cluster)
     site.storage(name)
-    process.run(name, node.run(site, name, data or site.data(name), journal))
+    running = node.run(site, name, data or site.data(name), journal)
+    process.run(name, reporting(site, name, running))
 
 
 def tape(
@@ -58,13 +61,15 @@ def tape(
     """Run a tape service: the simulated library, or the gateway to a site's tape."""
     from carousel.config import Site
     from carousel.net import process
+    from carousel.net.node_reports import reporting
     from carousel.tape import server as tape_server
     from carousel.tape import service
 
     site = Site(cluster)
     name = name or site.cluster.tape_services[0]
     if name in site.cluster.services:
-        process.run(name, service.run(site, data or site.data(name), journal, name))
+        running = service.run(site, data or site.data(name), journal, name)
+        process.run(name, reporting(site, name, running))
     else:
         process.run(name, tape_server.run(site, name))
 

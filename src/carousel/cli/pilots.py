@@ -57,6 +57,9 @@ def pilots(
 
     site, idle_s = Site(cluster), units.parse_duration(idle_timeout)
     every_s, pools = max(units.parse_duration(every), LEAST_EVERY_S), site.cluster.pools
+    if pool and pool not in pools:
+        with common.connect(cluster) as client:
+            pools = client.capacity().pools
     if (pool := pool or (pools[0] if len(pools) == 1 else "")) not in pools:
         raise BadInput(f"choose a pool with --pool: {', '.join(pools)}")
     theirs = Site(bundle)

@@ -78,11 +78,22 @@ def status(
             if (everything or as_json) and not paged and now.campaigns_matching > rows:
                 now.campaigns = client.campaigns(query)
             common.emit(now, as_json, views.status(now, everything, query))
+            _warn_of_local_edits(client)
         else:
             one, detail = client.campaign(campaign), client.detail(campaign)
             common.emit(
                 common.fields(one) | {"detail": detail}, as_json, views.campaign(one, detail)
             )
+
+
+def _warn_of_local_edits(client: "Client") -> None:
+    """In the folder where `init` ran, name the edits of cluster.toml that the nodes lack."""
+    from carousel.net import node_reports, security
+
+    if security.authority_files(client.site, security.AUTHORITY).key.exists():
+        reports, capacity = client.node_reports(), client.capacity()
+        for edit in node_reports.unsent_edits(client.site.cluster, reports, capacity):
+            common.warn(f"The cluster.toml in {client.site.folder} {edit}.")
 
 
 def why(

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 from carousel.cli.common import table
 from carousel.protocol import excuses, shell
+from carousel.protocol.alarms import Alarm
 from carousel.protocol.api import Audit, CampaignDetail, Counters, FailureGroup, Moment, Story
 from carousel.protocol.commands import Sent
 from carousel.protocol.status import (
@@ -41,7 +42,8 @@ def status(now: Status, everything: bool, query: CampaignQuery | None = None) ->
     )
     parts = [
         SETTLING * now.settling,
-        "\n".join(f"ALARM: {alarm}" for alarm in now.alarms),
+        "\n".join(map(_alarm, now.alarm_details)),
+        "\n".join(f"Stopped: {stop.text}. To undo: {stop.undo}" for stop in now.stops),
         _campaigns(shown) if shown else none,
         _left_out(now, len(shown), len(hidden)),
         "\n".join(why(c) for c in shown if needs_explaining(c)),
@@ -53,6 +55,11 @@ def status(now: Status, everything: bool, query: CampaignQuery | None = None) ->
         _nodes(now) if everything else "",
     ]
     return "\n\n".join(filter(None, parts))
+
+
+def _alarm(alarm: Alarm) -> str:
+    host = f"host {alarm.host}; " if alarm.host else ""
+    return f"ALARM: {alarm.text}\n  ({host}{alarm.urgency})"
 
 
 def _left_out(now: Status, shown: int, hidden: int) -> str:
@@ -360,7 +367,11 @@ def _rate(host: FailureGroup) -> tuple[str, str]:
 def failure(group: FailureGroup) -> str:
     tail = "\n".join(group.log_tail.splitlines()[-LOG_TAIL_LINES:])
     where = f" on {group.host}" * bool(group.host)
-    latest = f"latest of {count(group.held, 'held task')}" if group.held else "latest"
+    where = f" ({group.input})" * bool(group.input) + where
+    latest = (
+        f"latest of {count(group.unfinished, 'unfinished task')}" if group.unfinished else "latest"
+    )
+    latest = f"latest of {count(group.held, 'held task')}" if group.held else latest
     since = "; it has committed since" * group.task_committed
     return (
         f"{group.count:,} x {group.key}; {latest}: task {group.task}{where} "

@@ -163,6 +163,8 @@ class Client:
     issue_token = _blocking(AsyncClient.issue_token)
     groups = _blocking(AsyncClient.groups)
     usage = _blocking(AsyncClient.usage)
+    capacity = _blocking(AsyncClient.capacity)
+    node_reports = _blocking(AsyncClient.node_reports)
     people = _blocking(AsyncClient.people)
     decisions = _blocking(AsyncClient.decisions)
     hooks = _blocking(AsyncClient.hooks)

@@ -52,6 +52,7 @@ from carousel.protocol.commands import (
     Sent,
 )
 from carousel.protocol.delivery import ManifestPage
+from carousel.protocol.operation import CAPACITY_PATH, REPORTS_PATH, Capacity, NodeReport
 from carousel.protocol.paths import DEFAULT_PATH
 from carousel.protocol.people import (
     CALL_HEADER,
@@ -238,6 +239,14 @@ class AsyncClient:
     async def groups(self) -> list[Group]:
         return await self._get("/v1/groups", list[Group])
 
+    async def capacity(self) -> Capacity:
+        """The cap and the pools that are in force."""
+        return await self._get(CAPACITY_PATH, Capacity)
+
+    async def node_reports(self) -> list[NodeReport]:
+        """How each coordinator, storage node and tape service that is up was started."""
+        return await self._get(REPORTS_PATH, list[NodeReport])
+
     async def people(self) -> list[Person]:
         return await self._get("/v1/people", list[Person])
 
@@ -422,7 +431,7 @@ class AsyncClient:
         """
         from carousel.client import submission
 
-        draft = submission.draft(campaign, self.site.cluster.pools, unknown_to)
+        draft = await self._draft(campaign, unknown_to)
         if sample is not None:
             query = CampaignQuery(search=submission.sample_prefix(draft.spec))
             taken = {row.name for row in await self.campaigns(query)}
@@ -444,11 +453,22 @@ class AsyncClient:
         """
         from carousel.client import submission
 
-        paths, pools = iter(unknown_to), self.site.cluster.pools
-        drafts = [submission.draft(each, pools, next(paths, None)) for each in campaigns]
+        paths = iter(unknown_to)
+        drafts = [await self._draft(each, next(paths, None)) for each in campaigns]
         accepted = await self._submit(submission.parents_first(drafts), skip_unknown, first=first)
         by_name = {each.name: each for each in accepted}
         return [by_name[draft.spec.name] for draft in drafts]
+
+    async def _draft(self, campaign: "Source", unknown_to: Path | str | None) -> "Draft":
+        """Read a campaign. The cluster is asked about a pool that this folder does not know."""
+        from carousel.client import submission
+
+        draft = submission.draft(campaign, None, unknown_to)
+        if set(draft.spec.pools) <= set(self.site.cluster.pools):
+            return draft
+        pools = (await self.capacity()).pools
+        is_known = set(draft.spec.pools) <= set(pools)
+        return draft if is_known else submission.draft(campaign, pools, unknown_to)
 
     async def _submit(
         self,

@@ -64,7 +64,7 @@ def _in_turn() -> Iterator[None]:
 
 
 @_in_turn()
-def draft(source: Source, pools: Collection[str], unknown_to: Path | str | None) -> Draft:
+def draft(source: Source, pools: Collection[str] | None, unknown_to: Path | str | None) -> Draft:
     source = Path(source) if isinstance(source, str) else source
     spec, selection, refusal = (
         (*source, None) if isinstance(source, tuple) else read_as_repeat(source, pools)

@@ -23,6 +23,7 @@ from carousel.core.catalog.ties import head_of
 from carousel.core.outputs.redirect import destinations_after
 from carousel.core.people.groups import check_priority
 from carousel.core.steps.cascade import reopened
+from carousel.core.views import stops
 from carousel.errors import BadInput, Conflict, Forbidden
 from carousel.net import http
 from carousel.protocol import commands as c
@@ -257,6 +258,7 @@ def command_signature(request: web.Request, command: c.Command) -> Signature:
     words += _settings(fields)
     signed = signature(request, " ".join(words), getattr(command, "campaign", None))
     signed.reason = signed.reason or stated[:MAX_REASON_CHARACTERS]
+    signed.stops, signed.lifts = stops.changed_by(command)
     return signed
 
 

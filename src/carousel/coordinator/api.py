@@ -55,6 +55,7 @@ from carousel.protocol.api import (
 )
 from carousel.protocol.commands import AnyCommand, SetHook
 from carousel.protocol.delivery import ManifestPage
+from carousel.protocol.operation import CAPACITY_PATH, REPORTS_PATH, Capacity, NodeReport
 from carousel.protocol.status import CampaignQuery, CoordinatorStatus
 from carousel.waits import first
 from carousel.web import metrics, page
@@ -101,6 +102,10 @@ def roles_for(request: web.Request) -> Collection[Access]:
         return (*hub.LINK_ROLES, *SUBMITTERS)
     if path.startswith(f"{attachments.PATH}/"):
         return WORKERS
+    if path == CAPACITY_PATH:
+        return READERS + WORKERS
+    if path == REPORTS_PATH and request.method == "POST":
+        return NODES
     if path == BACKUP_PATH:
         return OPERATORS
     if request.method == "POST" and path == "/v1/inventory":  # a node may only scan
@@ -148,6 +153,8 @@ class Api:
             "/v1/usage": _confirmed(_usage),
             "/v1/decisions": _confirmed(_decisions),
             "/v1/hooks": _confirmed(_hooks),
+            CAPACITY_PATH: _confirmed(_capacity),
+            REPORTS_PATH: self._reports,
             "/v1/uploads/{id}": _download,
         }
         writes: dict[str, Handler] = {
@@ -165,6 +172,7 @@ class Api:
             web.get(attachments.PATH + "/{sha256}", sent.Counter(self._host.log.blobs).handle),
             web.get("/v1/member", self._member),
             web.get("/v1/member/history", self._own_history),
+            web.post(REPORTS_PATH, self._note_report),
             web.get("/metrics", self._metrics),
             *(web.get(path, self._on_leader(handler)) for path, handler in reads.items()),
             *(web.post(path, self._on_leader(handler)) for path, handler in writes.items()),
@@ -270,6 +278,13 @@ class Api:
 
     async def _own_history(self, request: web.Request) -> web.Response:
         return _json(self._host.watch.history)
+
+    async def _note_report(self, request: web.Request) -> web.Response:
+        self._host.watch.reports.note(await _body(request, NodeReport))
+        return web.Response(status=204)
+
+    async def _reports(self, leading: LeaderContext, request: web.Request) -> object:
+        return self._host.watch.reports.fresh()
 
     async def _metrics(self, request: web.Request) -> web.Response:
         host = self._host
@@ -460,6 +475,11 @@ async def _usage(leading: LeaderContext, request: web.Request) -> object:
 
 async def _decisions(leading: LeaderContext, request: web.Request) -> object:
     return access.decisions(leading.catalog, request.query.get("campaign"))
+
+
+async def _capacity(leading: LeaderContext, request: web.Request) -> object:
+    settings = leading.engine.context.settings
+    return Capacity(cap_bytes=settings.cap_bytes, pools=list(settings.pools))
 
 
 async def _hooks(leading: LeaderContext, request: web.Request) -> object:

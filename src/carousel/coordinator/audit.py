@@ -51,7 +51,11 @@ async def audit(leading: LeaderContext) -> Audit:
     doubted = leading.engine.outputs.doubted() & unseen
     shares_bytes = sum(node.facts.share_bytes for node in context.nodes if node.facts.share_known)
     if shares_bytes > context.settings.cap_bytes:
-        found.problems.append(f"the shares add up to {shares_bytes:,} bytes, which is past the cap")
+        past = f"the shares add up to {shares_bytes:,} bytes, which is past the cap"
+        if catalog.site.cap and shares_bytes <= catalog.site.cap.held_bytes:
+            found.notes.append(f"{past}, since the cap was lowered. They shrink as files go")
+        else:
+            found.problems.append(past)
     while leading.engine.outputs.scan():
         await asyncio.sleep(0)
     for turn, campaign in enumerate(catalog.with_outputs(), 1):

@@ -38,6 +38,7 @@ from carousel.units import count, duration, size
 
 MAX_STORY_LINES = 20  # inputs of a task, or readers of a file in one campaign
 MAX_HELD_NAMED = 10  # of one cause
+UNFINISHED = (TaskState.OPEN, TaskState.HELD, TaskState.DEFERRED)
 FIRST_HELLOS_S, HELLO_POLL_S = 3, 0.02
 FAILURE_KINDS: tuple[FailureKind, ...] = get_args(FailureKind)
 
@@ -75,64 +76,80 @@ async def failures(leading: LeaderContext, campaign: Campaign) -> list[FailureGr
     """Group a campaign's failures. As in its row of `status`, those of its redos count too."""
     members = list(deletion.scope(campaign))
     merged: dict[tuple[FailureKind, str], FailureGroup] = {}
-    found = [(_latest_attempt(it, g), g) for it in members for g in _own_failures(it)]
+    found = [
+        (_latest_attempt(it, g), g) for it in members for g in _own_failures(leading.catalog, it)
+    ]
     for _, group in sorted(found, key=lambda pair: (pair[0], pair[1].at)):
         if earlier := merged.get((group.by, group.key)):
             group.count += earlier.count
         merged[group.by, group.key] = group
     hosts = [g for g in merged.values() if g.by == "host" and g.key not in ("", OTHERS)]
-    held = {
-        it.id: np.flatnonzero(it.state == TaskState.HELD)
+    states = {
+        it.id: it.state.copy()
         for it in members
-        if it.facts.counts[TaskState.HELD] and it.facts.phase != Phase.CANCELLED
+        if it.unfinished and it.facts.failures and it.facts.phase != Phase.CANCELLED
     }
-    if hosts or held:
+    if hosts or states:
         await leading.leader.confirm()
         pages, ids = leading.ledger.pages(members), [member.id for member in members]
-    if held:
+    if states:
         causes = [key for by, key in merged if by == "cause"]
-        for row in await leading.offload.run(pages.rows, _held_by_cause, pages, held, causes):
+        rows = await leading.offload.run(pages.rows, _unfinished_by_cause, pages, states, causes)
+        for row in sorted(rows, key=lambda it: it["is_held"]):  # a held task's failure is shown
             if cause := merged.get(("cause", row["key"])):
-                _show_held(leading.catalog, cause, row)
+                _show_unfinished(leading.catalog, cause, row)
     if hosts:
         commits, failed = await leading.offload.run(pages.rows, _by_host, pages, ids)
         for group in hosts:  # one that was among the others for a while has lost its earlier count
             group.count = max(group.count, failed.get(group.key, 0))
             group.committed = commits.get(group.key, 0)
             group.failure_rate = group.count / (group.count + group.committed)
-    return sorted(merged.values(), key=lambda g: (FAILURE_KINDS.index(g.by), -g.held, -g.count))
-
-
-def _held_by_cause(
-    pages: Pages, held: dict[int, NDArray[np.intp]], causes: list[str]
-) -> list[dict[str, Any]]:
-    """Group held tasks by their last failure's cause. Return the latest failure of each group."""
-    task, order = ("campaign", "task_id"), ("sequence", "attempt")
-    is_held = pl.any_horizontal(
-        (pl.col("campaign") == campaign)
-        & pl.col("task_id").is_in(pl.Series(tasks, dtype=pl.Int32).implode())
-        for campaign, tasks in held.items()
+    return sorted(
+        merged.values(), key=lambda g: (FAILURE_KINDS.index(g.by), -g.held, -g.unfinished, -g.count)
     )
-    theirs = pages.failures().filter(is_held)
+
+
+def _unfinished_by_cause(
+    pages: Pages, states: dict[int, NDArray[np.uint8]], causes: list[str]
+) -> list[dict[str, Any]]:
+    """Group unfinished tasks by their last failure's cause, and by whether they are held. Return
+    the latest failure of each group.
+    """
+    task, order = ("campaign", "task_id"), ("sequence", "attempt")
+    theirs = pages.failures().filter(pl.col("campaign").is_in(list(states)))
     last = theirs.select(*task, *order, "cause").sort(order).unique(task, keep="last")
+    failed = last.sort(task).collect(engine="streaming")
+    campaigns, tasks = (failed[column].to_numpy() for column in task)
+    state = np.full(len(failed), TaskState.COMMITTED, np.uint8)
+    for campaign, its in states.items():
+        is_its = (campaigns == campaign) & (tasks < len(its))
+        state[is_its] = its[tasks[is_its]]
+    failed = failed.with_columns(is_held=state == TaskState.HELD).filter(np.isin(state, UNFINISHED))
     key = pl.when(pl.col("cause").is_in(causes)).then("cause").otherwise(pl.lit(OTHERS))
-    groups = last.sort(task).group_by(key=key)
-    latest = groups.agg(
+    latest = failed.group_by("is_held", key=key).agg(
         pl.col(*task, *order).sort_by(*order, *task).last(),
-        held=pl.len(),
+        tasks=pl.len(),
         named=pl.struct(task).head(MAX_HELD_NAMED),
-    ).collect(engine="streaming")  # apart, so that only these rows' logs are kept in memory
+    )  # apart, so that only these rows' logs are kept in memory
     return theirs.join(latest.lazy(), on=[*task, *order]).collect(engine="streaming").to_dicts()
 
 
-def _show_held(catalog: Catalog, group: FailureGroup, row: dict[str, Any]) -> None:
+def _show_unfinished(catalog: Catalog, group: FailureGroup, row: dict[str, Any]) -> None:
     def name(task: dict[str, Any]) -> str:
         campaign: Campaign = catalog.campaigns[task["campaign"]]
         return campaign.tasks.names[int(task["task_id"])]
 
-    group.held, group.held_tasks = row["held"], list(map(name, row["named"]))
+    if row["is_held"]:
+        group.held, group.held_tasks = row["tasks"], list(map(name, row["named"]))
+    else:
+        group.unfinished, group.unfinished_tasks = row["tasks"], list(map(name, row["named"]))
     group.at, group.task, group.task_committed = row["at"], name(row), False
     group.host, group.cause, group.log_tail = row["worker"], row["cause"], row["log_tail"]
+    group.input = _first_input(catalog, catalog.campaigns[row["campaign"]], int(row["task_id"]))
+
+
+def _first_input(catalog: Catalog, campaign: Campaign, task: int) -> str:
+    return "".join(catalog.files.names[file] for file in campaign.inputs(task)[:1])
 
 
 def _latest_attempt(campaign: Campaign, group: FailureGroup) -> int:
@@ -141,7 +158,7 @@ def _latest_attempt(campaign: Campaign, group: FailureGroup) -> int:
     return stored.latest.attempt if stored else 0
 
 
-def _own_failures(campaign: Campaign) -> list[FailureGroup]:
+def _own_failures(catalog: Catalog, campaign: Campaign) -> list[FailureGroup]:
     held = held_by_input(campaign)
     groups = [
         FailureGroup(
@@ -150,6 +167,7 @@ def _own_failures(campaign: Campaign) -> list[FailureGroup]:
             count=held[key] if kind == "input" else group.count,
             at=group.at,
             task=campaign.tasks.names[group.latest.task],
+            input=_first_input(catalog, campaign, group.latest.task),
             host=group.latest.host,
             cause=group.latest.cause,
             log_tail=group.latest.log_tail,

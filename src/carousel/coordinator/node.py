@@ -41,7 +41,7 @@ from carousel.coordinator.watch import Watch
 from carousel.core.catalog.shelf import ShelfDamaged
 from carousel.errors import Forbidden, Unavailable
 from carousel.locality import heap, prefetch
-from carousel.net import http, process, search, security, wire
+from carousel.net import health, http, process, search, security, wire
 from carousel.net.relay import Relay
 from carousel.net.relay_processes import RelayProcesses
 from carousel.net.security import Identity
@@ -67,7 +67,7 @@ class Coordinator:
     def __init__(self, site: Site, name: str, data: Path, session: aiohttp.ClientSession) -> None:
         self.site, self.session, self._name = site, session, name
         self.log = open_log(site, name, data)
-        self.watch = Watch(site, name, session)
+        self.watch = Watch(site, name, data, session)
         self.relay = Relay(site, inside=True)
         self.leading: LeaderContext | None = None
         self._leading = asyncio.Event()
@@ -90,6 +90,11 @@ class Coordinator:
             detail=waiting or "",
             handicap=self.log.handicap(),
         )
+
+    def is_ready(self) -> bool:
+        """Return whether this coordinator leads, or can pass requests to a leader."""
+        is_led = bool(self.leading) or self.watch.leaders_sequence() is not None
+        return is_led and not self.log.waiting_for()
 
     def worker_links(self) -> int:
         """Return how many workers have links to this process."""
@@ -212,9 +217,7 @@ class Coordinator:
                 self.watch.survey_crowd(leader),
             )
             sequels = superseding.finish_redos(self.leading), samples.cancel_failed(self.leading)
-            notifier = Notifier(
-                leader, partial(self.watch.status_for_hooks, leader), self.site.folder
-            )
+            notifier = Notifier(self.site, leader, self.watch)
             await first(leader.run(), notifier.run(), *chores, *sequels, memory.keep_pages_huge())
         finally:
             if self.leading:
@@ -243,6 +246,7 @@ async def _serve(site: Site, name: str, data: Path) -> None:
         app.middlewares.insert(0, coordinator.vouch)
         app.on_response_prepare.append(calls.end_plain_connection)
         app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
+        app.add_routes(health.routes(coordinator.is_ready))
         page.add_to(app, site.coordinator_urls)
         async with (
             RelayProcesses(site, name, coordinator.worker_links) as relays,
@@ -250,6 +254,7 @@ async def _serve(site: Site, name: str, data: Path) -> None:
         ):
             chores = (
                 coordinator.watch.poll_others(),
+                coordinator.watch.reports.keep_saved(),
                 coordinator.keep_up(),
                 memory.collect_garbage(),
             )

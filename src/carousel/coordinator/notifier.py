@@ -11,9 +11,7 @@ import signal
 import sys
 import tempfile
 import time
-from collections.abc import Awaitable, Callable
 from functools import partial
-from pathlib import Path
 from typing import NoReturn
 from urllib.parse import urlsplit
 
@@ -23,15 +21,17 @@ from msgspec.structs import replace
 
 from carousel import files
 from carousel.backoff import Backoff
+from carousel.config import Site
 from carousel.consensus import die_with_parent
 from carousel.coordinator import webhooks
 from carousel.coordinator.leader import Leader
+from carousel.coordinator.watch import Watch
 from carousel.errors import BadInput, Unavailable
 from carousel.net import proxy
+from carousel.protocol.alarm_guides import GUIDES
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import SetHook
 from carousel.protocol.people import HookStatus, Notice
-from carousel.protocol.status import Status
 
 log = logging.getLogger(__name__)
 
@@ -86,8 +86,8 @@ def _target(spec: SetHook) -> str:
 class Notifier:
     """For one term. Each hook gets its notices in order, and one that hangs holds up no other."""
 
-    def __init__(self, leader: Leader, status: Callable[[], Awaitable[Status]], cwd: Path) -> None:
-        self._leader, self._status, self._cwd = leader, status, cwd
+    def __init__(self, site: Site, leader: Leader, watch: Watch) -> None:
+        self._site, self._leader, self._watch, self._cwd = site, leader, watch, site.folder
         self._notices = leader.engine.notices
         self._senders: dict[str, tuple[SetHook, asyncio.Task[None]]] = {}
         # The last leader may have sent these, and not lived to record it.
@@ -108,7 +108,7 @@ class Notifier:
 
     async def _review(self) -> None:
         with self._leader.alone("the search for hooks' news"):
-            status = await self._status()
+            status = await self._watch.status_for_hooks(self._leader)
             unlisted = self._leader.survey.unlisted.values()
             self._leader.feed(lambda _: self._notices.review(status, unlisted))
 
@@ -132,7 +132,7 @@ class Notifier:
             try:
                 await leader.confirm()  # the notice is durable, and no other leader has sent it
                 self._tried.add(notice.id)
-                await self._give(spec, notice, hook.maker == "owner", last_check)
+                await self._give(spec, self._addressed(notice), hook.maker == "owner", last_check)
             except Unavailable:
                 return
             except _Refused as refusal:
@@ -145,6 +145,19 @@ class Notifier:
                 leader.engine.context.clear_alarm("hook_failing", name)
                 self._tried.discard(notice.id)
                 pause_s = 0
+
+    def _addressed(self, notice: Notice) -> Notice:
+        """Return the notice with the cluster's name, its alarm's host, and the alarm's guide."""
+        cluster, text, guide = self._site.cluster.label, notice.text, None
+        notes = [f"cluster {cluster}"]
+        if alarm := notice.alarm and self._watch.reports.located(notice.alarm):
+            guide = GUIDES.get(alarm.kind)
+            notes += [f"host {alarm.host}"] if alarm.host else []
+            if notice.event == "alarm_raised":
+                text = f"ALARM: {alarm.text}"
+                notes.append(alarm.urgency)
+        text += f" [{'; '.join(notes)}]"
+        return replace(notice, cluster=cluster, alarm=alarm, help=guide, text=text)
 
     async def _confirm_again(self, asked_at: float) -> None:
         """Raise Unavailable if this leader was replaced while it stood still since `asked_at`.

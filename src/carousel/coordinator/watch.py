@@ -5,6 +5,7 @@ import logging
 import math
 import time
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import NoReturn, TypeVar
 from weakref import WeakKeyDictionary
 
@@ -19,6 +20,7 @@ from carousel.consensus.rules import Roster
 from carousel.coordinator import detours, history
 from carousel.coordinator.certificates import Certificates
 from carousel.coordinator.leader import Leader
+from carousel.coordinator.node_reports import NodeReports
 from carousel.core.interface import Job
 from carousel.core.views import peers
 from carousel.errors import CarouselError
@@ -54,8 +56,9 @@ class _Shared:
 
 
 class Watch:
-    def __init__(self, site: Site, name: str, session: aiohttp.ClientSession) -> None:
+    def __init__(self, site: Site, name: str, data: Path, session: aiohttp.ClientSession) -> None:
         self._site, self._name, self._session = site, name, session
+        self.reports = NodeReports(site, data / "node-reports.json")
         self._others: dict[str, CoordinatorStatus] = {}
         self._following_since: dict[str, float] = {}  # on the monotonic clock
         self._counting: dict[Leader, asyncio.Task[None]] = {}
@@ -73,7 +76,8 @@ class Watch:
         await self._prepare(leader)
         wanted, matching = leader.survey.select(query or CampaignQuery())
         page = leader.survey.page(await self._shared_status(leader, wanted), wanted)
-        return replace(page, campaigns_matching=matching)
+        self.reports.locate(page)
+        return replace(page, campaigns_matching=matching, cluster=self._site.cluster.label)
 
     async def campaigns(self, leader: Leader, query: CampaignQuery) -> list[CampaignStatus]:
         """Return some campaigns' rows, at a cost that goes by them and not by the site."""
@@ -81,7 +85,9 @@ class Watch:
         if leader.now() > leader.survey.at + POLL_S:
             await self._shared_status(leader, [])
         leader.engine_now()
-        return leader.survey.rows(leader.survey.select(query)[0])
+        rows = leader.survey.rows(leader.survey.select(query)[0])
+        self.reports.locate_rows(rows)
+        return rows
 
     async def names(self, leader: Leader, query: CampaignQuery) -> list[str]:
         """Name the campaigns that match at this moment, whatever the query's `limit`."""
@@ -155,6 +161,7 @@ class Watch:
         status.coordinators = sorted([me, *others], key=lambda row: row.name)
         status.settling |= bool(deposed)
         status.add_alarms([*self.certificates.alarms(), *self._damage(leader)])
+        status.add_alarms(self.reports.alarms(engine.context))
         if alarm := detours.alarm(self._name, leader, self.client_detoured_at):
             status.add_alarms([alarm])
         status.add_alarms(
@@ -162,6 +169,7 @@ class Watch:
                 "coordinator_missing",
                 row.name,
                 f"coordinator {row.name} is {row.role}" + f" for {row.detail}" * bool(row.detail),
+                (f"carousel coordinator {row.name}",) if row.role == "unreachable" else (),
             )
             for row in self._others.values()
             if row.role in ("waiting", "unreachable")

@@ -1,5 +1,6 @@
 """What the parts of the core share: the catalog, the time, and the batch of instructions."""
 
+import dataclasses
 from collections.abc import Callable, Collection, Iterator
 from contextlib import AbstractContextManager
 from typing import Any, NamedTuple, Protocol, TypeVar
@@ -121,9 +122,17 @@ class Scheduling(Part, Protocol):
         """The nodes that have yet to answer a delete of a file which the campaign claims."""
 
 
+def _in_force(settings: Settings, catalog: Catalog) -> Settings:
+    """Return the settings with the cap and the pools that commands have set."""
+    site = catalog.site
+    cap_bytes = site.cap.cap_bytes if site.cap else settings.cap_bytes
+    pools = tuple(dict.fromkeys([*settings.pools, *site.pools]))
+    return dataclasses.replace(settings, cap_bytes=cap_bytes, pools=pools)
+
+
 class Context:
     def __init__(self, catalog: Catalog, settings: Settings, epoch: int, now: float) -> None:
-        self.catalog, self.settings, self.epoch = catalog, settings, epoch
+        self.catalog, self.settings, self.epoch = catalog, _in_force(settings, catalog), epoch
         catalog.files.keep_still_for_plans()
         self.durations = settings.durations
         self.now = self.started_at = now
@@ -158,6 +167,8 @@ class Context:
         """Apply it now. Whatever is sent with `send` from here on waits until it is durable."""
         unclaimed = self.catalog.apply(record)
         self.ready.records.append(record)
+        if isinstance(record, r.CapSet | r.PoolAdded):
+            self.settings = _in_force(self.settings, self.catalog)
         for observer in self.observers:
             observer(record, unclaimed)
 

@@ -431,7 +431,7 @@ class Scheduler(Observed):
                 self.buffer.write_off(self.buffer.store(record.node))
             case r.DeletesWrittenOff():
                 self.buffer.write_off_deletes(self.buffer.store(record.node))
-            case r.Limited() | r.CartridgeHeld() | r.KeptFor():
+            case r.Limited() | r.CapSet() | r.CartridgeHeld() | r.KeptFor():
                 self.steering.enforce_limits()
                 if isinstance(record, r.CartridgeHeld):
                     self.media.review_holds()
@@ -442,6 +442,8 @@ class Scheduler(Observed):
                 self.visits.spare_the_others(record.library)
             case r.HostDrained():
                 self.workforce.review_host(record.host)
+            case r.PoolAdded():
+                self.workforce.add_pool(record.name)
 
     def _tasks_added(self, queue: TaskQueue) -> None:
         self.workforce.recount()

@@ -25,6 +25,7 @@ from carousel.core.scheduler import Scheduler
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.alarms import alarms
 from carousel.core.views.census import state_by_phase
+from carousel.core.views.stops import Stops
 from carousel.protocol.status import CampaignStatus, Status, Why
 
 _MILD = ("none", "drives", "slots", "buffer")  # limits that trouble with a destination goes before
@@ -36,14 +37,14 @@ def site_status(engine: Engine[Scheduler], ids: Iterable[int] | None = None) -> 
     figures = engine.scheduler.figures
     rows = _Rows(engine, range(engine.scheduler.queues.known) if ids is None else ids)
     site = figures.site(rows.look, list(rows.by_id.values()))
-    site.add_alarms(
-        [
-            *alarms(rows.look, rows.waits, site),
-            *engine.outputs.deliveries.alarms(rows.by_id),
-            *engine.outputs.alarms(deliveries=False),
-            *engine.outdated.alarms(),
-        ]
-    )
+    found = [
+        *alarms(rows.look, rows.waits, site),
+        *engine.outputs.deliveries.alarms(rows.by_id),
+        *engine.outputs.alarms(deliveries=False),
+        *engine.outdated.alarms(),
+    ]
+    site.add_alarms(map(rows.stops.explained, found))
+    site.stops = rows.stops.of_site()
     return site
 
 
@@ -88,6 +89,9 @@ class _Rows:
         self.by_id = {queue.id: self._own_row(queue) for queue in queues}
         for queue in queues:  # a parent comes before its steps
             self._complete(queue.campaign, self.by_id[queue.id])
+        self.stops = Stops(self.look.catalog)
+        for row in self.by_id.values():
+            self.stops.explain(row)
 
     def _own_row(self, queue: TaskQueue) -> CampaignStatus:
         """Return the campaign's row without its redos."""

@@ -1,65 +1,13 @@
-"""What needs an operator. `carousel status`, the page and the metrics show the same alarms.
-
-Those that a hook was told of are stored, so a kind is never renamed or removed.
-"""
-
-from typing import Literal
+"""What needs an operator. `carousel status`, the page and the metrics show the same alarms."""
 
 import msgspec
 
-# The subject is a campaign.
-CampaignAlarmKind = Literal[
-    "campaign_stalled",
-    "campaign_failing",
-    "campaign_too_large",
-    "campaign_yielded",
-    "tasks_overdue",
-    "tasks_outlast_workers",
-    "tasks_restarting",
-    "redo_unfinished",
-    "files_not_taken_in",
-    "outputs_cramped",
-    "outputs_doubtful",
-    "outputs_lost",
-    "outputs_not_found",
-    "outputs_outdated",
-    "outputs_spared",
-    "outputs_stranded",
-    "delivery_failing",
-    "delivery_refused",
-    "delivery_not_archived",
-]
-AlarmKind = Literal[
-    CampaignAlarmKind,
-    # The subject is a cartridge.
-    "cartridge_unreadable",
-    # The subject is a node.
-    "storage_awaited",
-    "storage_away",
-    "disk_too_small",
-    "drain_stuck",
-    "node_runs_twice",
-    "witness_needed",
-    "bulk_file_damaged",
-    "outputs_forgotten",
-    "coordinator_missing",
-    "certificate_expiring",  # or the file of an authority
-    "leader_out_of_reach",
-    "node_out_of_reach",
-    # The subject is a hook.
-    "hook_failing",
-    # These concern the whole site. The subject, if there is one, tells several causes apart.
-    "buffer_too_small",
-    "outputs_degraded",
-    "outputs_unspread",
-    "witnesses_unspread",
-    "tape_down",
-    "tape_trouble",
-    "release_lag",
-    "token_expiring",
-    "leader_work_failing",
-]
+from carousel.protocol.alarm_guides import GUIDES, URGENCY, Severity
+
+AlarmKind = str  # a key of GUIDES
 AlarmKey = tuple[AlarmKind, str]
+CAMPAIGN_KINDS = frozenset(kind for kind, guide in GUIDES.items() if guide.subject == "campaign")
+NODE_KINDS = frozenset(kind for kind, guide in GUIDES.items() if guide.subject == "node")
 
 
 class Alarm(msgspec.Struct, frozen=True):
@@ -69,6 +17,12 @@ class Alarm(msgspec.Struct, frozen=True):
     subject: str
     message: str  # names the thing, and makes sense alone
     commands: tuple[str, ...] = ()  # that would help, quoted for a shell
+    host: str = ""  # of the node that is its subject
+    severity: Severity = "warning"  # always that of its kind, if this release knows the kind
+
+    def __post_init__(self) -> None:
+        if guide := GUIDES.get(self.kind):
+            msgspec.structs.force_setattr(self, "severity", guide.severity)
 
     @property
     def key(self) -> AlarmKey:
@@ -78,6 +32,10 @@ class Alarm(msgspec.Struct, frozen=True):
     def text(self) -> str:
         helps = " or ".join(f"`{command}`" for command in self.commands)
         return f"{self.message}. Try {helps}" if helps else self.message
+
+    @property
+    def urgency(self) -> str:
+        return f"{self.severity}: {URGENCY[self.severity]}; see `carousel explain {self.kind}`"
 
 
 def unreached(follower: str, callers: str) -> Alarm:

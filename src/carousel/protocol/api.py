@@ -174,8 +174,11 @@ class FailureGroup(View, kw_only=True):
     failure_rate: float | None = None  # for a host: count / (count + committed)
     held: int = 0  # for a cause: the held tasks whose last failure it was
     held_tasks: list[str] = []  # the first few of those
+    unfinished: int = 0  # likewise, the tasks that are deferred or will be tried again
+    unfinished_tasks: list[str] = []
     at: float  # this and the rest describe the latest failure: of those tasks, if there are any
     task: str
+    input: str = ""  # its first file on tape
     host: str
     cause: str
     log_tail: str

@@ -254,6 +254,16 @@ class Limit(Command, frozen=True, kw_only=True):
     keep_for: KeepFor | None = None  # for every campaign. `lift` leaves it as it is
 
 
+class SetCap(Command, frozen=True, kw_only=True):
+    """From now on, `cap_bytes` in cluster.toml does not count."""
+
+    cap_bytes: Annotated[int, Meta(ge=1, le=2**62)]
+
+
+class AddPool(Command, frozen=True, kw_only=True):
+    name: Name
+
+
 class HoldCartridge(Command, frozen=True, kw_only=True):
     cartridge: str
     held: bool = True
@@ -372,7 +382,7 @@ class TestHook(Command, frozen=True, kw_only=True):
 
 AnyCommand = (
     ChangeCampaign | ChangeTasks | Amend | Limit | HoldCartridge | DrainWorker | ChangeNode | Redo
-    | Approve | DeleteOutputs | Collect | SetGroup | RemoveGroup
+    | Approve | DeleteOutputs | Collect | SetGroup | RemoveGroup | SetCap | AddPool
     | IssueToken | RevokeToken | SetOwner | SetHook | RemoveHook | TestHook
 )  # fmt: skip
 

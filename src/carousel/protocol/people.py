@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from carousel.protocol.alarm_guides import Guide
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import HookEvent, PersonRole
 from carousel.protocol.status import CampaignState, View
@@ -79,6 +80,8 @@ class Notice(View, kw_only=True):
     state: CampaignState | None = None
     complete: bool | None = None  # every task has its output
     maybe_repeat: bool = False  # an earlier try may have arrived
+    cluster: str = ""  # its name. This and the next are added when the notice is sent
+    help: Guide | None = None  # for the alarm's kind
 
 
 class HookStatus(View, kw_only=True):

@@ -1,12 +1,13 @@
 """What `carousel status`, the web page and the metrics show. Times are Unix times."""
 
 from collections.abc import Collection, Iterable
-from typing import Annotated, Literal, get_args
+from typing import Annotated, Literal
 
 import msgspec
 
-from carousel.protocol.alarms import Alarm, CampaignAlarmKind
+from carousel.protocol.alarms import CAMPAIGN_KINDS, Alarm
 from carousel.protocol.tape import MAIN
+from carousel.units import moment
 
 CampaignState = Literal[
     "queued", "running", "paused", "suspended", "aside", "held", "delivering", "idle", "done",
@@ -16,6 +17,7 @@ Limiter = Literal[
     "none", "drives", "slots", "buffer", "campaign", "held", "cartridge", "breaker", "outputs",
     "owner", "delivery", "task", "parent", "approval",
 ]  # fmt: skip
+StopKind = Literal["pause", "suspend", "cancel", "host", "cartridge", "node", "limit"]
 ENDED = ("done", "cancelled")
 Ending = Literal["complete", "incomplete", "held"]
 ORDINARY_LIMITS = ("none", "drives", "slots", "buffer", "parent")
@@ -46,6 +48,23 @@ class View(msgspec.Struct, kw_only=True):
     """Part of the HTTP API: fields are added, never renamed."""
 
 
+class Stop(View, kw_only=True):
+    """Something that a person has stopped on purpose."""
+
+    kind: StopKind
+    subject: str  # a campaign, host, cartridge or node; empty for a limit
+    what: str  # such as "paused reco"
+    who: str
+    at: float
+    reason: str
+    undo: str  # a command, if there is one
+
+    @property
+    def text(self) -> str:
+        said = f"{self.who} {self.what} at {moment(self.at)}"
+        return f'{said} ("{self.reason}")' if self.reason else said
+
+
 class Why(View, kw_only=True):
     """What limits a campaign now, and the commands that would help."""
 
@@ -62,6 +81,7 @@ class Why(View, kw_only=True):
     probing: bool = False
     untried: bool = False  # likewise: such a task is or will be staged, for a later probe
     promising: bool = False  # likewise: no probe has failed yet, or one outlasts all that did
+    stops: list[Stop] = []  # those that it meets
 
 
 class CampaignStatus(View, kw_only=True):
@@ -301,6 +321,8 @@ class Status(View, kw_only=True):
     groups: list[GroupStatus] = []
     alarms: list[str] = []  # the text of each of `alarm_details`
     alarm_details: list[Alarm] = []
+    stops: list[Stop] = []  # in force, up to 200 of a kind
+    cluster: str = ""  # its name
     settling: bool = False  # a new leader has yet to hear from nodes, so their figures are too low
     campaigns_matching: int = 0  # on all pages
     campaign_counts: dict[CampaignState, int] = {}  # of all campaigns, whatever was asked for
@@ -313,8 +335,7 @@ class Status(View, kw_only=True):
 
     def mark_attention(self, in_the_way: Collection[str] = ()) -> None:
         """Something always limits a campaign. Waiting its turn is nothing to look into."""
-        kinds = get_args(CampaignAlarmKind)
-        named = {alarm.subject for alarm in self.alarm_details if alarm.kind in kinds}
+        named = {alarm.subject for alarm in self.alarm_details if alarm.kind in CAMPAIGN_KINDS}
         named |= {
             name
             for row in self.campaigns

@@ -36,6 +36,7 @@ def create(
     folder: Path,
     *,
     cap_bytes: int,
+    name: str | None = None,
     coordinators: int | Sequence[str] = 3,
     storage: int | Sequence[str] = 3,
     racks: Sequence[str] = (),
@@ -82,6 +83,7 @@ def create(
     standbys = (tape_services or 1 + spread) - 1
     cluster = Cluster(
         id=secrets.token_hex(8),
+        name=name,
         cap_bytes=cap_bytes,
         pools=list(dict.fromkeys([*pools, *(worker.pool for worker in workers)])) or ["default"],
         consensus="etcd" if len(members) > 1 else "local",

@@ -18,6 +18,7 @@ from carousel.config import Site
 from carousel.consensus.rules import awaited_nodes
 from carousel.errors import CarouselError, Conflict, NotFound, Unavailable
 from carousel.net import http, ports, process
+from carousel.net.node_reports import RUN_FOLDER
 from carousel.protocol.status import Status
 
 READY_TIMEOUT_S = 120
@@ -25,7 +26,6 @@ STOP_TIMEOUT_S = 20  # then SIGKILL
 POLL_S = 0.05
 LOG_TAIL_BYTES = 10_000
 LOG_TAIL_LINES = 8
-RUN_FOLDER = "run"
 CAROUSEL = (sys.executable, "-P", "-m", "carousel")
 
 

@@ -17,7 +17,7 @@ from carousel.config import Site
 from carousel.consensus import witness
 from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
 from carousel.eventlog import EventLog
-from carousel.net import descriptors, http, process
+from carousel.net import descriptors, health, http, process
 from carousel.net.link import LeaderLink
 from carousel.protocol import listing
 from carousel.protocol import storage as m
@@ -129,6 +129,7 @@ class StorageNode:
         )
         app.add_routes([*plane.routes(), *witness.routes(self._site, self._data)])
         app.add_routes([identity.warnings_route(self._site)])
+        app.add_routes(health.routes(lambda: self._link.connected))
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(waits.in_thread, self._last_share.close)
             stack.push_async_callback(self._client.close)

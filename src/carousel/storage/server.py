@@ -11,7 +11,7 @@ from aiohttp import web
 
 from carousel.config import Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, Unavailable
-from carousel.net import http
+from carousel.net import health, http
 from carousel.net.errands import Errands
 from carousel.net.open_data import TrustedNetworks
 from carousel.net.security import Access
@@ -36,6 +36,8 @@ _WITNESS_ROLES: tuple[Role, ...] = ("node",)
 
 
 def roles_for(request: web.Request) -> Collection[Access]:
+    if request.path in health.PATHS:
+        return http.PUBLIC
     return MAY_ASK.keys() if request.path == wire.BATCH_PATH else _WITNESS_ROLES
 
 

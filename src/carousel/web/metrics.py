@@ -141,16 +141,16 @@ def _site(status: Status) -> Iterator[Metric]:
     yield _family("coordinators", "Coordinators, as the leader sees them", ("role",), roles.items())
     yield _single("tape_held_cartridges", "Cartridges on hold", len(status.tape.held_cartridges))
     yield _single("alarms", "Alarms that `carousel status` shows", len(status.alarms))
-    yield _family("alarm", "1 for each of those", ("kind", "subject"), _alarms(status))
+    yield _family("alarm", "1 for each of those", ("kind", "subject", "severity"), _alarms(status))
     yield _single("epoch", "Rises with each new leader", status.epoch)
 
 
 def _alarms(status: Status) -> Iterator[Point]:
     shown = Counter[str]()
-    for kind, subject in sorted({alarm.key for alarm in status.alarm_details}):
+    for kind, subject, severity in sorted({(*it.key, it.severity) for it in status.alarm_details}):
         shown[kind] += 1
         if shown[kind] <= MAX_ALARMS_OF_A_KIND:
-            yield (kind, subject), 1
+            yield (kind, subject, severity), 1
 
 
 def _fields(

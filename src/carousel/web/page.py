@@ -6,11 +6,14 @@ from collections.abc import Callable, Mapping
 from importlib.resources import files
 from pathlib import PurePosixPath
 
+import msgspec
 from aiohttp import web
+
+from carousel.protocol.alarm_guides import GUIDES, URGENCY
 
 _STATIC = (
     "style.css", "text.js", "charts.js", "history.js", "ring.js", "panels.js",
-    "crowd.js", "live.js",
+    "crowd.js", "details.js", "live.js",
 )  # fmt: skip
 _FILES = {"/": "index.html"} | {f"/static/{name}": name for name in _STATIC}
 
@@ -26,7 +29,11 @@ _HEADERS = {
 }
 # A page whose own coordinator has gone asks the others for these. Any origin may ask, since the
 # token is no cookie: a browser sends it only for a page that has it.
-_READS = ("/v1/status", "/v1/cartridges", "/v1/history", "/v1/campaigns/{name}/failures")
+_READS = (
+    "/v1/status", "/v1/cartridges", "/v1/history", "/v1/story", "/v1/campaigns",
+    "/v1/campaigns/{name}", "/v1/campaigns/{name}/failures",
+)  # fmt: skip
+_GUIDES = msgspec.json.encode({"kinds": GUIDES, "urgency": URGENCY}).decode()
 _PREFLIGHT = {"Access-Control-Allow-Headers": "Authorization", "Access-Control-Max-Age": "600"}
 
 
@@ -47,7 +54,7 @@ def add_to(app: web.Application, coordinators: Callable[[], Mapping[str, str]]) 
     async def serve(request: web.Request) -> web.Response:
         text, urls = texts[request.path], coordinators()
         if request.path == "/static/live.js":
-            text += f"\nstart({json.dumps(urls)});\n"
+            text += f"\nstart({json.dumps(urls)}, {_GUIDES});\n"
         # A policy cannot name an IPv6 address, only its port.
         others = " ".join(re.sub(r"\[.*]", "*", url) for url in urls.values())
         headers = _HEADERS | {"Content-Security-Policy": _POLICY.format(others=others)}

@@ -9,10 +9,14 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from carousel.config import Site
-from carousel.errors import BadInput
+from carousel.errors import BadInput, NotFound
 from carousel.eventlog import EventLog
-from carousel.net import security
+from carousel.net import http, security
+from carousel.net.search import Search
+from carousel.protocol.operation import CAPACITY_PATH, Capacity
 from carousel.storage.client import StorageClient
 from carousel.storage.probe import OwnDisk
 from carousel.waits import first
@@ -22,6 +26,7 @@ from carousel.worker.node import Offer, Worker
 
 # Slurm kills 30 s after TERM. In this time the commands die and the last verdicts arrive.
 LEAVE_S = 5.0
+POOLS_WAIT_S = 10  # longer than a failover
 
 log = logging.getLogger(__name__)
 
@@ -36,12 +41,31 @@ class Settings:
     hide_secrets: bool = True
 
 
+async def _pools(site: Site) -> list[str]:
+    """Return the pools in force, or those of cluster.toml if no leader answers in time."""
+    async with http.session(site, "worker") as session:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(POOLS_WAIT_S):
+                url = await Search(site, session, may_detour=True).leader(0)
+                async with session.get(url + CAPACITY_PATH) as reply:
+                    await http.check(reply)
+                    return msgspec.json.decode(await reply.read(), type=Capacity).pools
+    return site.cluster.pools
+
+
 async def run(site: Site, settings: Settings) -> None:
     """Returns once drained, idle or at the deadline. If cancelled, hands its work back first."""
     offer = settings.offer
-    if offer.pool not in site.cluster.pools:
-        pools = ", ".join(site.cluster.pools)
-        raise BadInput(f"the cluster has no pool named {offer.pool!r}; its pools are {pools}")
+    if not security.token_path(site, "worker").exists():
+        raise NotFound(
+            f"{site.folder} has no worker.token, so no worker can run from it. Run this on a "
+            "worker's host, with --cluster naming a folder from `carousel bundle worker`"
+        )
+    if offer.pool not in site.cluster.pools and offer.pool not in (pools := await _pools(site)):
+        raise BadInput(
+            f"the cluster has no pool named {offer.pool!r}; its pools are {', '.join(pools)}. "
+            "An operator adds a pool with `carousel pool add`"
+        )
     environment = payload_environment(os.environ, security.token(site, "worker"))
     async with contextlib.AsyncExitStack() as stack:
         slot_cores = max(offer.resources.cores // offer.slots, 1)

@@ -183,7 +183,10 @@ def _no_worker(look: Look, queue: TaskQueue) -> Block:
     workers = [worker for pool in pools for worker in pool.workers.values() if not worker.leaving]
     if not workers:
         kind = kinds.NO_LESSEE if queue.external else kinds.NO_WORKER
-        return kind(name, root=queue.campaign.root.name, **figures)
+        left_at, host = max((it.last_left for it in pools), default=(0, ""))
+        return kind(
+            name, root=queue.campaign.root.name, last=host, left_s=look.now - left_at, **figures
+        )
     if not (hosts := {worker.host.name for worker in workers if worker.has(needs)}):
         wants = {
             count(needs.cores, "core"): needs.cores,

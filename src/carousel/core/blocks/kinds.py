@@ -143,7 +143,11 @@ MAX_RUNNING = Kind(
     "it runs {tasks:#task}, and its max_running is {most:,}",
     ["carousel amend {name} --max-running N"],
 )
-NO_WORKER = Lasting("slots", "there is no worker in {pools}", [_WORKERS])
+NO_WORKER = Lasting(
+    "slots",
+    "there is no worker in {pools}[; the last, on {last}, left {left_s:time} ago]",
+    [_WORKERS],
+)
 NO_LESSEE = Lasting(
     "slots", "it is external, and nobody is taking its leases with client.leases({root:repr})"
 )

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from carousel.core.campaigns import outdated, trials
+from carousel.core.campaigns import capacity, outdated, trials
 from carousel.core.campaigns.intake import Intake
 from carousel.core.campaigns.redo import Redos
 from carousel.core.campaigns.revisions import revision_for
@@ -154,6 +154,10 @@ class Controls:
                 return _Change(*collect(self._context.now, self._catalog, command))
             case c.Limit():
                 return self._limit(command)
+            case c.SetCap():
+                return _Change(*capacity.set_cap(self._context, self._scheduler, command))
+            case c.AddPool():
+                return _Change(*capacity.add_pool(self._context, command))
             case c.HoldCartridge():
                 return self._hold(command)
             case c.DrainWorker():
@@ -334,7 +338,9 @@ class Controls:
         if limit.buffer_bytes is not None:
             buffer_bytes = limit.buffer_bytes
             if buffer_bytes > cap_bytes:
-                raise BadInput(f"a limit cannot raise the cap, which is {size(cap_bytes)}")
+                raise BadInput(
+                    f"a limit cannot raise the cap, which is {size(cap_bytes)}: use `carousel cap`"
+                )
             self._scheduler.review_buffer_limit(buffer_bytes)
         what = (
             f"campaigns may use {'all' if drives is None else drives} drives and "

@@ -16,6 +16,7 @@ from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.errors import Conflict
 from carousel.protocol.commands import Outcome
+from carousel.protocol.status import StopKind
 
 MAX_KEPT_CHARACTERS = 1_000  # of an answer's message
 
@@ -34,6 +35,8 @@ class Signature:
     require_right: Callable[[], None] = lambda: None  # raises unless they may ask for it now
     signed_at: float | None = None  # its latest step
     answer: dict[str, Any] = field(default_factory=dict)  # its outcome's fields, once known
+    stops: list[tuple[StopKind, str]] = field(default_factory=list)  # these two are as in `Signed`
+    lifts: list[tuple[StopKind, str]] = field(default_factory=list)
 
     def will_answer(self, outcome: Outcome) -> None:
         """Have this recorded with the change, for a later copy of the call. It overrides the same
@@ -105,4 +108,6 @@ class Signer:
             answer = msgspec.msgpack.encode(kept) if kept and signature.call else b""
             said = signature.what, signature.reason, signature.campaign
             who = signature.person or "operator"
-            self._context.record(r.Signed(now, who, *said, continued, signature.call, answer))
+            signed = r.Signed(now, who, *said, continued, signature.call, answer)
+            stops, lifts = signature.stops, signature.lifts
+            self._context.record(msgspec.structs.replace(signed, stops=stops, lifts=lifts))

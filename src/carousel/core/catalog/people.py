@@ -4,8 +4,9 @@ import msgspec
 
 from carousel.core.catalog import records as r
 from carousel.protocol.commands import PersonRole
+from carousel.protocol.status import StopKind
 
-MAX_DECISIONS = 20_000  # and as many repeated calls, and deletes
+MAX_DECISIONS = 20_000  # and as many repeated calls, deletes, and stops of a kind
 MAX_ANSWERS_BYTES = 2**22  # the latest is kept whatever its size
 
 PeopleRecord = (
@@ -30,6 +31,7 @@ class People(msgspec.Struct):
     groups: dict[str, str] = {}  # by name, as that name's latest token says
     answers: dict[str, bytes] = {}  # by call, as in `Signed`. `decisions` do not have them
     answers_bytes: int = 0
+    stops: dict[StopKind, dict[str, r.Signed]] = {}  # by subject, the latest last
 
     def group_for(self, owner: str | None, named: str | None) -> str:
         """Return the group of a campaign: its owner's, or else the one that it names, if any."""
@@ -53,6 +55,7 @@ class People(msgspec.Struct):
                 self.decisions.append(msgspec.structs.replace(record, answer=b""))
                 del self.decisions[:-MAX_DECISIONS]
                 self._keep_answer(record)
+                self._note_stops(self.decisions[-1])
             case r.CallRepeated():
                 self.repeats[record.call] = record.copy_number
                 if len(self.repeats) > MAX_DECISIONS:
@@ -60,6 +63,15 @@ class People(msgspec.Struct):
             case r.DeleteEnded():
                 self.deletes.append((record.campaign, record.superseded, record.through))
                 del self.deletes[:-MAX_DECISIONS]
+
+    def _note_stops(self, record: r.Signed) -> None:
+        for kind, subject in (*record.lifts, *record.stops):
+            self.stops.get(kind, {}).pop(subject, None)
+        for kind, subject in record.stops:
+            of_kind = self.stops.setdefault(kind, {})
+            of_kind[subject] = record
+            if len(of_kind) > MAX_DECISIONS:
+                del of_kind[next(iter(of_kind))]
 
     def _keep_answer(self, record: r.Signed) -> None:
         if record.answer:

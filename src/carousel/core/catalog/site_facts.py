@@ -56,6 +56,14 @@ class SiteFacts(msgspec.Struct):
     differing: bytes = b""  # rising ids of files that a scan found changed, or that were retired so
     outdated_roots: dict[int, None] = {}  # see OutdatedMarked; the latest last
     earlier_loss_floor: int | None = None  # if the latest restore lost nothing: `loss_floor`
+    cap: r.CapSet | None = None  # the latest, which overrules cluster.toml
+    pools: list[str] = []  # beside those of cluster.toml
+
+    def note_capacity(self, record: r.CapSet | r.PoolAdded) -> None:
+        if isinstance(record, r.CapSet):
+            self.cap = record
+        else:
+            self.pools.append(record.name)
 
     def note_scan(self, record: r.FilesScanned) -> None:
         self.differing = r.pack(np.union1d(r.unpack(self.differing), r.unpack(record.differing)))

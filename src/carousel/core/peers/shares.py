@@ -15,7 +15,7 @@ from carousel.protocol.storage import Sharing
 
 Shares = dict[str, int]  # by node
 # The records that can change the ideal split.
-MOVED_BY = r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded | r.FilesCorrected
+MOVED_BY = r.NodeJoined | r.WrittenOff | r.NodeDraining | r.FilesAdded | r.FilesCorrected | r.CapSet
 
 
 class Outage(NamedTuple):

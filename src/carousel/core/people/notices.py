@@ -7,7 +7,7 @@ leader neither misses one nor makes it a second time.
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import islice, product
-from typing import Any, get_args
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -19,7 +19,7 @@ from carousel.core.outputs.owed import only_refills
 from carousel.core.people.tokens import Change
 from carousel.errors import BadInput, NotFound, TooLarge
 from carousel.protocol import commands as c
-from carousel.protocol.alarms import Alarm, AlarmKey, CampaignAlarmKind
+from carousel.protocol.alarms import CAMPAIGN_KINDS, Alarm, AlarmKey
 from carousel.protocol.base import first_id
 from carousel.protocol.people import Notice
 from carousel.protocol.status import CampaignStatus, Status
@@ -139,7 +139,7 @@ class Notices:
         """Return the alarms that `review` must see if they stand: those that a hook has been told
         of, and any about a campaign that a hook names.
         """
-        hooks, kinds = self.hooks.values(), get_args(CampaignAlarmKind)
+        hooks, kinds = self.hooks.values(), CAMPAIGN_KINDS
         named = {name for hook in hooks for name in self._scope(hook.spec) or ()}
         return {*product(kinds, named), *(alarm.key for hook in hooks for alarm in hook.alarms)}
 
@@ -235,7 +235,7 @@ def _wants_alarm(spec: c.SetHook, scope: set[str] | None, alarm: Alarm) -> bool:
         return False
     if scope is None:
         return alarm.key != ("hook_failing", spec.name)
-    return alarm.kind in get_args(CampaignAlarmKind) and alarm.subject in scope
+    return alarm.kind in CAMPAIGN_KINDS and alarm.subject in scope
 
 
 def _account(campaign: Campaign) -> list[Campaign]:

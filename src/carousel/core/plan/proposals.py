@@ -196,7 +196,7 @@ def misfit(name: str, demand: Demand, file_name: Callable[[int], str]) -> Misfit
             what, cure = f"{what} and {len(files) - 1:,} more", "give it fewer inputs"
         return Misfit(
             f"task {tasks.names[task]} of {name} ({what}) reads {size(task_bytes[task])}, and the "
-            f"whole buffer is {size(total_bytes)}: {cure}, or raise the cap",
+            f"whole buffer is {size(total_bytes)}: {cure}, or raise the cap with `carousel cap`",
             task,
         )
     if sizes.max() > max(demand.shares):
@@ -214,6 +214,6 @@ def misfit(name: str, demand: Demand, file_name: Callable[[int], str]) -> Misfit
         f"{name} cannot be proven to fit the buffer of {size(total_bytes)}: in the best order "
         f"found, its tasks keep {size(least_buffer_bytes(demand))} on disk at once, and need "
         f"{size(need_bytes)} allowing for gaps on {len(demand.shares)} nodes. Split it "
-        "into campaigns whose tasks share fewer files, or raise the cap",
+        "into campaigns whose tasks share fewer files, or raise the cap with `carousel cap`",
         None,
     )

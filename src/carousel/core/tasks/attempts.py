@@ -115,11 +115,15 @@ class TaskQueue(Backlog):
     def configure(self, pools: tuple[str, ...]) -> None:
         """Call this when the campaign's settings have changed."""
         spec = self._configured = self.campaign.spec
-        pools = (lease_pool(self.campaign.root.name),) if self.external else pools
-        self.pools = frozenset(spec.pools or pools)
+        self.use_pools(pools)
         self.needs = Resources(spec.cores, spec.memory_bytes, spec.scratch_bytes, spec.gpus)
         self.has_needs = self.needs != Resources()
         self.max_running = spec.max_running or sys.maxsize
+
+    def use_pools(self, pools: tuple[str, ...]) -> None:
+        """Take these pools of the site's, unless the campaign names its own."""
+        pools = (lease_pool(self.campaign.root.name),) if self.external else pools
+        self.pools = frozenset(self.campaign.spec.pools or pools)
 
     @property
     def is_mended(self) -> bool:
@@ -349,6 +353,7 @@ class Pool:
         self.workers: dict[str, Worker] = {}
         self.machines: dict[str, dict[Worker, None]] = {}  # the same, by `nearness.machine_of`
         self.slots = 0
+        self.last_left = (0.0, "")  # when a worker last left, and its host
         # These two have each worker's connection.
         self.idle: dict[Worker, Peer] = {}  # those with a free slot
         self.spare: dict[Worker, Peer] = {}  # those with none, but with room for a waiting attempt

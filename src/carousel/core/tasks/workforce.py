@@ -295,6 +295,12 @@ class Workforce:
         ]
         self.cancel(waiting, only_waiting=True)
 
+    def add_pool(self, name: str) -> None:
+        self.pools.setdefault(name, Pool(name))
+        for queue in self._queues.all.existing():
+            queue.use_pools(self._context.settings.pools)
+        self.changed = True
+
     def reconfigured(self, queue: TaskQueue) -> None:
         """Attempts that have started go on as they are. The others get the new settings."""
         queue.configure(self._context.settings.pools)
@@ -470,6 +476,7 @@ class Workforce:
         if not worker.pool.machines[machine]:
             del worker.pool.machines[machine]
         worker.pool.slots -= worker.slots
+        worker.pool.last_left = self._context.now, worker.host.name
         if not worker.pool.workers and worker.pool.name.startswith(LEASE_POOL):
             del self.pools[worker.pool.name]
         worker.host.workers -= 1

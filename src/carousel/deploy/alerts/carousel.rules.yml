@@ -20,16 +20,16 @@ groups:
 
       # Whatever keeps a campaign from advancing raises an alarm. The kinds that are left out have
       # rules of their own below. A new leader needs some seconds to raise its alarms again.
+      # The severity is that of the alarm's kind, as `carousel explain` gives it.
       - alert: CarouselAlarm
         expr: |
-          max by (job, kind, subject) (max_over_time(carousel_alarm{
+          max by (job, kind, subject, severity) (max_over_time(carousel_alarm{
             kind!~"coordinator_missing|storage_away|outputs_lost|outputs_stranded|release_lag"
           }[2m]))
         for: 5m
-        labels: {severity: warning}
         annotations:
           summary: "The alarm {{ $labels.kind }} {{ $labels.subject }} has been raised."
-          action: carousel status names the cause, and a command that helps.
+          action: "carousel status names the cause. carousel explain {{ $labels.kind }} has the cure."
 
       - alert: CarouselCoordinatorMissing
         expr: |

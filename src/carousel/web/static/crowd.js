@@ -68,17 +68,22 @@ function groupRows({ groups }) {
   });
 }
 
+function someTasks(number, names, noun) {
+  const more = number > names.length && ` and ${count(number - names.length)} more`;
+  return number > 0 && el("div.bad", `${plural(number, noun)}: ${names.join(", ")}`, more);
+}
+
 function failureBlock(failure, now) {
-  const { by, key, task, host, cause, log_tail, failure_rate, held, held_tasks } = failure;
+  const { by, key, task, input, host, cause, log_tail, failure_rate, held, unfinished } = failure;
   const rate = failure_rate === null ? "" : `, ${percent(failure_rate)} of its attempts`;
   const when = `${host && ` on ${host}`}, ${moment(failure.at, now)} UTC`;
-  const latest = `Latest${held ? " of those" : ""}: task ${task}${when}`;
-  const more = held > held_tasks.length && ` and ${count(held - held_tasks.length)} more`;
+  const latest = [`Latest${held || unfinished ? " of those" : ""}: task ${task}`, input && [" (", fileLink(input), ")"], when];
   return el(
     "div.unit",
     el("div", el("b", key || "unknown"), ` – ${plural(failure.count, "time")}${rate}`),
-    held > 0 && el("div.bad", `${plural(held, "held task")}: ${held_tasks.join(", ")}`, more),
-    el("div.quiet", latest, cause !== key && `: ${cause}`, failure.task_committed && "; it has committed since"),
+    someTasks(held, failure.held_tasks, "held task"),
+    someTasks(unfinished, failure.unfinished_tasks, "unfinished task"),
+    el("div.quiet", latest.flat(), cause !== key && `: ${cause}`, failure.task_committed && "; it has committed since"),
     by === "cause" && log_tail !== "" && el("pre", log_tail.replace(TERMINAL_CODES, "")),
   );
 }
@@ -91,5 +96,5 @@ function failureReport(name, failures, now) {
     const its = failures.filter((failure) => failure.by === by);
     return its.length ? [el("h2.below", heading), ...its.map((it) => failureBlock(it, now))] : [];
   });
-  return [...sections, el("p.quiet", "Another task's log: ", el("code", `carousel logs ${name} TASK`))];
+  return [...sections, el("p.quiet", `As of ${moment(now, now)} UTC. Another task's log: `, el("code", `carousel logs ${name} TASK`))];
 }

@@ -11,6 +11,12 @@ const WRONG_TOKEN = "That is not this cluster's token.";
 const HISTORY_STALE_FRACTION = 0.005;
 // The map of the cartridges stands for longer as it grows: 15 s for 60,000.
 const MAP_MS_PER_CARTRIDGE = 0.25;
+// Failures and a file's story are read from the ledger, so they are asked for less often.
+const LEDGER_EVERY_MS = 5000;
+const CLUSTER_DOWN = [
+  " Nothing is committed without a leader, and nothing is lost. See that most coordinators and storage nodes run: ",
+  "`carousel status` and the coordinators' logs say what they wait for.",
+].join("");
 
 const view = {
   status: null,
@@ -25,6 +31,9 @@ const view = {
   answered: EVERYTHING, // the query of `found`
   opened: null, // the campaign whose failures are shown
   unanswered: false, // the request for those has failed
+  counted: null, // that campaign's figures, and the time, when they were asked for
+  detailed: null, // the campaign or file whose details are shown
+  guides: null, // the table of alarms
 };
 const elsewhere = new Map(); // the other coordinators' URLs, by name
 
@@ -105,16 +114,17 @@ function draw() {
     view.colours,
   );
   const parts = {
-    archive: `${plural(status.files, "file")}, ${size(status.archive_bytes)} on ${status.tranches ? "cartridges that are not all known" : plural(status.cartridges, "cartridge")}`,
+    archive: `${status.cluster && `Cluster ${status.cluster}: `}${plural(status.files, "file")}, ${size(status.archive_bytes)} on ${status.tranches ? "cartridges that are not all known" : plural(status.cartridges, "cartridge")}`,
     updated: `${utc(status.at, { ...DATE, ...SECOND })} UTC`,
     verdict: view.old ? pill("out of date", "bad") : verdict(status),
-    alarms: alarmBanners(status, view.allAlarms),
+    alarms: alarmBanners(status, view.allAlarms, view.guides),
+    stops: stopRows(status),
     tiles: tiles(status, history),
     "drives-note": drivesNote(status),
     drives: driveCards(status, map),
     "throughput-note": needed ? `${needed.name} needs ${speed(needed.rate)} from now on` : "",
     "campaigns-note": campaignsNote(found ?? status, listed),
-    campaigns: campaignRows(rows, view.colours, status.at, isChosen(answered)),
+    campaigns: campaignRows(rows, view.colours, status.at, answered),
     "chosen-group": answered.group && action("button", `group ${answered.group} ×`, { group: "" }),
     pager: pager(found ?? status, answered),
     groups: groupRows(status),
@@ -124,6 +134,7 @@ function draw() {
     storage: storageCards(status),
   };
   for (const [id, content] of Object.entries(parts)) fill(byId(id), content);
+  byId("stops-card").hidden = !status.stops.length;
   byId("groups-card").hidden = status.groups.every((group) => group.name === null);
 
   const { tape, buffer } = status;
@@ -158,7 +169,7 @@ function show(...trouble) {
 function signOut(...trouble) {
   sessionStorage.removeItem(TOKEN_KEY);
   Object.assign(view, { status: null, map: null, history: [] });
-  byId("failures-dialog").close();
+  for (const dialog of document.querySelectorAll("dialog")) dialog.close();
   for (const id of ["archive", "updated", "verdict"]) fill(byId(id));
   show(...trouble);
   byId("token").focus();
@@ -178,8 +189,9 @@ function showFailure(error) {
     const href = `${url}/#token=${sessionStorage.getItem(TOKEN_KEY)}`;
     return [" ", Object.assign(el("a", name), { href })];
   });
-  const offer = links.length ? [" Any other coordinator that is up has the page too:", ...links] : [];
-  show(`No fresh figures: ${error.message}. Trying again.`, ...offer);
+  const mayDistrust = location.protocol === "https:" && links.length;
+  const offer = mayDistrust ? [" If this browser trusts only one coordinator, another may be up:", ...links] : [];
+  show(`No fresh figures: ${error.message}. Trying again.`, ...withCode(CLUSTER_DOWN), ...offer);
 }
 
 let polling = false;
@@ -195,7 +207,8 @@ async function poll() {
   Object.assign(view, answer.value, { old: false });
   show();
   draw();
-  if (view.unanswered && byId("failures-dialog").open) loadFailures(view.opened);
+  if (byId("failures-dialog").open) followFailures(view.opened);
+  if (byId("details-dialog").open) loadDetails(view.detailed);
   const { offset } = view.answered;
   if (view.query !== view.answered) poll();
   else if (offset && offset >= view.found.campaigns_matching) choose({}); // that page has gone
@@ -215,11 +228,48 @@ function openFailures(name) {
   loadFailures(name);
 }
 
-// They are not asked for again once they have come, since counting them reads the ledger.
+const ask = (path) => get(view.source, path, sessionStorage.getItem(TOKEN_KEY));
+
+// The figures of a campaign on which its failures depend.
+function failureFigures(name) {
+  const row = [...(view.found?.campaigns ?? []), ...view.status.campaigns].find((it) => it.name === name);
+  return row ? [row.state, row.failures, row.held, row.unreadable, row.deferred, row.open > 0].join() : "";
+}
+
+function followFailures(name) {
+  const { figures, at } = view.counted;
+  const isDue = figures !== failureFigures(name) && performance.now() > at + LEDGER_EVERY_MS;
+  if (view.unanswered || isDue) loadFailures(name);
+}
+
+function openDetails(subject) {
+  view.detailed = { ...subject, askedAt: -Infinity };
+  fill(byId("details-title"), subject.file ? `File ${subject.file}` : `Campaign ${subject.campaign}`);
+  fill(byId("details"), el("p.quiet", "Asking…"));
+  byId("failures-dialog").close();
+  if (!byId("details-dialog").open) byId("details-dialog").showModal();
+  loadDetails(view.detailed);
+}
+
+async function detailsOf({ campaign, file }) {
+  if (file) return storyDetails(await ask(`story?file=${encodeURIComponent(file)}`));
+  const name = encodeURIComponent(campaign);
+  const [[row], detail] = await Promise.all([ask(`campaigns?names=${name}`), ask(`campaigns/${name}`)]);
+  return campaignDetails(row, detail, view.status.at);
+}
+
+async function loadDetails(subject) {
+  if (subject.asking || (subject.file && performance.now() < subject.askedAt + LEDGER_EVERY_MS)) return;
+  subject.asking = true;
+  const content = await detailsOf(subject).catch((error) => el("p.bad", withCode(error.message)));
+  Object.assign(subject, { asking: false, askedAt: performance.now() });
+  if (view.detailed === subject) fill(byId("details"), content);
+}
+
 async function loadFailures(name) {
   view.unanswered = false;
-  const [path, token] = [`campaigns/${encodeURIComponent(name)}/failures`, sessionStorage.getItem(TOKEN_KEY)];
-  const failures = await get(view.source, path, token).catch((error) => `No answer: ${error.message}. Trying again.`);
+  view.counted = { figures: failureFigures(name), at: performance.now() };
+  const failures = await ask(`campaigns/${encodeURIComponent(name)}/failures`).catch((error) => `No answer: ${error.message}. Trying again.`);
   if (view.opened !== name) return;
   view.unanswered = !Array.isArray(failures);
   fill(byId("failures"), failureReport(name, failures, view.status?.at));
@@ -257,19 +307,25 @@ byId("alarms").addEventListener("click", (event) => {
 byId("search").addEventListener("input", ({ target }) => choose({ search: target.value.trim() }));
 for (const id of ["state", "sort"])
   byId(id).addEventListener("change", ({ target }) => choose({ [id]: target.value }));
-byId("main").addEventListener("click", ({ target: { dataset } }) => {
+byId("search").addEventListener("keydown", ({ key, target }) => {
+  if (key === "Enter" && target.value.includes("/")) openDetails({ file: target.value.trim() });
+});
+document.body.addEventListener("click", ({ target: { dataset } }) => {
+  if ("campaign" in dataset || "file" in dataset) openDetails(dataset);
   if ("offset" in dataset) choose({ offset: Number(dataset.offset) });
   if ("group" in dataset) choose({ group: dataset.group });
   if ("failures" in dataset) openFailures(dataset.failures);
 });
-byId("failures-close").addEventListener("click", () => byId("failures-dialog").close());
+for (const name of ["failures", "details"])
+  byId(`${name}-close`).addEventListener("click", () => byId(`${name}-dialog`).close());
 addEventListener("hashchange", signInFromLink);
 addEventListener("resize", draw);
 matchMedia("(prefers-color-scheme: dark)").addEventListener("change", draw);
 document.addEventListener("visibilitychange", poll);
 
 // The coordinator that serves this file adds the call.
-function start(coordinators) {
+function start(coordinators, guides) {
+  view.guides = guides;
   for (const [name, url] of Object.entries(coordinators)) {
     if (url !== location.origin) elsewhere.set(name, url);
   }

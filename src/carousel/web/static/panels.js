@@ -16,10 +16,11 @@ const LIMITS = {
   outputs: "Output area",
   delivery: "Delivery",
   task: "A task",
-  owner: "Its owner",
+  owner: "A decision",
   parent: "Its parent",
 };
 const ATTENTION_TONES = { none: "quiet", warning: "warn", alarm: "bad" };
+const STOPPED = ["paused", "suspended", "held"];
 const MOST_ENDED_CAMPAIGNS = 50;
 const MOST_ALARMS = 3;
 const SETTLING = "The leader is new, and has yet to hear from every node: some figures are too low.";
@@ -97,15 +98,23 @@ function neededRate(status) {
 function withCommands(text, alarm) {
   if (!alarm) return text;
   const commands = alarm.commands.flatMap((one, n) => [n ? " or " : ". Try ", el("code", one)]);
-  return [alarm.message, ...commands];
+  return [...withCode(alarm.message), ...commands];
 }
 
-function alarmBanners({ alarms, alarm_details, settling }, all) {
-  const shown = all ? alarms : alarms.slice(0, MOST_ALARMS);
+function alarmBanner(text, alarm, guides) {
+  const tone = alarm?.severity === "info" ? "warn" : "bad";
+  return el(`div.banner.${tone}`, withCommands(text, alarm), alarm ? alarmGuide(alarm, guides) : null);
+}
+
+// The most severe come first.
+function alarmBanners({ alarms, alarm_details, settling }, all, guides) {
+  const rank = (n) => Object.keys(guides.urgency).indexOf(alarm_details[n]?.severity);
+  const ranked = [...alarms.keys()].sort((a, b) => rank(a) - rank(b));
+  const shown = all ? ranked : ranked.slice(0, MOST_ALARMS);
   const toggle = all ? "Show fewer" : `Show all ${count(alarms.length)} alarms`;
   return [
     settling && el("div.banner.warn", SETTLING),
-    ...shown.map((text, n) => el("div.banner.bad", withCommands(text, alarm_details[n]))),
+    ...shown.map((n) => alarmBanner(alarms[n], alarm_details[n], guides)),
     alarms.length > MOST_ALARMS && el("button", toggle),
   ];
 }
@@ -118,6 +127,9 @@ function finishTile(status) {
     return tile("Finish", "–", ...(late.length ? atRisk : ["not every open campaign is listed"]));
   if (!open.length) return tile("Finish", "–", "no campaign is open");
   const dated = open.filter((campaign) => campaign.forecast_at !== null);
+  const states = [...new Set(open.map((campaign) => campaign.state))];
+  if (states.every((state) => STOPPED.includes(state)))
+    return tile("Finish", "–", `every open campaign is ${states.join(" or ")}`, "warn");
   if (!dated.length) return tile("Finish", "–", "no forecast yet");
   const last = Math.max(...dated.map((campaign) => campaign.forecast_at));
   const undated = open.length - dated.length;
@@ -265,7 +277,7 @@ function finishCell(campaign, now) {
   else if (deadline !== null) note = el("small.good", `${duration(deadline - end)} to spare`);
   if (end === null && campaign.no_forecast) {
     const told = campaign.no_forecast === campaign.why.message;
-    return el("td", "unknown", !told && el("small.quiet", campaign.no_forecast), note);
+    return el("td", "unknown", !told && el("small.quiet", withCode(campaign.no_forecast)), note);
   }
   return el("td.tight", end === null ? "–" : moment(end, now), note);
 }
@@ -276,7 +288,7 @@ function whyCell({ why: { limit, message, commands }, attention }) {
   return el(
     "td",
     name ? [pill(name, tone), " "] : null,
-    message,
+    withCode(message),
     el(
       "div",
       attention === "none" ? [] : commands.map((command) => el("code", command)),
@@ -295,9 +307,11 @@ function statePill({ state, stalled_s, attention }) {
   return pill(state, own(STATE_TONES, state) ?? "warn");
 }
 
-function campaignRows(campaigns, colours, now, chosen) {
-  if (!campaigns.length && chosen)
-    return el("tr", Object.assign(el("td.quiet", "No campaign matches."), { colSpan: 7 }));
+function campaignRows(campaigns, colours, now, query) {
+  if (!campaigns.length && isChosen(query)) {
+    const file = query.search && [" ", action("button.link", `Look for the file ${query.search}`, { file: query.search })];
+    return el("tr", Object.assign(el("td.quiet", "No campaign matches.", file), { colSpan: 7 }));
+  }
   if (!campaigns.length) {
     const cell = el(
       "td.quiet",
@@ -313,7 +327,7 @@ function campaignRows(campaigns, colours, now, chosen) {
       el(
         "td",
         swatch(colour),
-        el("b", campaign.name),
+        el("b", campaignLink(campaign.name)),
         (campaign.owner || campaign.group) &&
           el("small.quiet", [campaign.owner, campaign.group].filter(Boolean).join(", ")),
         campaign.priority !== 0 && el("small.quiet", `priority ${campaign.priority}`),
@@ -322,7 +336,7 @@ function campaignRows(campaigns, colours, now, chosen) {
       el("td", statePill(campaign)),
       progressCell(campaign, colours.get(campaign.name) ?? "good"), // grey is for what is given up
       el("td.number", taskRate(campaign.tasks_per_s)),
-      el("td.number", size(campaign.buffer_bytes)),
+      el("td.number.whole", size(campaign.buffer_bytes)),
       finishCell(campaign, now),
       whyCell(campaign),
     );
@@ -371,8 +385,8 @@ function storageCards({ storage }) {
       ),
       el(
         "div.pair.quiet",
-        el("span", size(node.buffer_bytes)),
-        el("span", `out ${size(node.output_bytes)}`),
+        el("span.whole", size(node.buffer_bytes)),
+        el("span.whole", `out ${size(node.output_bytes)}`),
       ),
       bar(node.share_bytes, [node.buffer_bytes, "window"]),
       bar(node.output_limit_bytes, [node.output_bytes, filling ? "bad" : "tape"]),

@@ -5,6 +5,7 @@ from typing import Literal
 from carousel.core.catalog.records.base import Record
 from carousel.protocol.commands import PersonRole, SetHook
 from carousel.protocol.people import Notice
+from carousel.protocol.status import StopKind
 
 
 class TokenIssued(Record):
@@ -33,6 +34,8 @@ class Signed(Record):
     continued: bool  # a later step of a request that is on record already
     call: str = ""  # the id that the request's copies share, if it had one
     answer: bytes = b""  # for those copies: the fields of its outcome, in MessagePack
+    stops: list[tuple[StopKind, str]] = []  # that it begins, each with its subject
+    lifts: list[tuple[StopKind, str]] = []  # and that it ends
 
 
 class CallRepeated(Record):

@@ -9,6 +9,15 @@ class Limited(Record):
     buffer_bytes: int | None
 
 
+class CapSet(Record):
+    cap_bytes: int
+    held_bytes: int  # the nodes' shares at that time, which shrink only as files are released
+
+
+class PoolAdded(Record):
+    name: str
+
+
 class SplitChosen(Record):
     """The nodes' shares of the cap, on which accepted tasks rely. With none, they are the ideal."""
 
@@ -77,6 +86,8 @@ class CampaignReleased(Record):
 
 AnySchedulingRecord = (
     Limited
+    | CapSet
+    | PoolAdded
     | SplitChosen
     | OrdersProven
     | LaterSweep
