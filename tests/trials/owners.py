@@ -41,6 +41,7 @@ class Owners:
         self.refused: set[str] = set()
         self.taken_out: set[str] = set()  # storage nodes that were ever drained or destroyed
         self._lowest_limit_bytes = site.scenario.cap_bytes
+        self.cap_to_restore: int | None = None
         self._rng, self._site, self._nodes, self._checker = rng, site, nodes, checker
         self.meanings = Meanings(checker)
         self._calls: dict[int, _Call] = {}
@@ -180,8 +181,11 @@ class Owners:
         ]
         command = rng.choice(choices)
         if isinstance(command, c.Limit) and command.buffer_bytes is not None:
-            self._lowest_limit_bytes = min(self._lowest_limit_bytes, command.buffer_bytes)
+            self.note_limit(command.buffer_bytes)
         self.command(council, command)
+
+    def note_limit(self, buffer_bytes: int) -> None:
+        self._lowest_limit_bytes = min(self._lowest_limit_bytes, buffer_bytes)
 
     def tidy(self, council: Council) -> None:
         """Undo every hold, abandon what fails for good once it is held, and retry the rest."""
@@ -192,6 +196,8 @@ class Owners:
         site = catalog.site
         if site.drive_limit is not None or site.buffer_limit_bytes is not None:
             order(c.Limit(lift=True))
+        if self.cap_to_restore and site.cap and site.cap.cap_bytes != self.cap_to_restore:
+            order(c.SetCap(cap_bytes=self.cap_to_restore))
         for cartridge in site.held_cartridges:
             order(c.HoldCartridge(cartridge=catalog.files.cartridge_names[cartridge], held=False))
         for host in site.drained_hosts:

@@ -226,3 +226,15 @@ def test_old_figures_are_dimmed_while_an_answer_is_awaited(browser, served):
     browser.execute_script("fetch = () => new Promise(() => {})")
     shows(browser, "verdict", "out of date")
     assert browser.find_element(By.ID, "main").value_of_css_property("opacity") == "0.5"
+
+
+def test_the_most_severe_alarm_comes_first_with_its_risk_and_cure(browser, served):
+    mild = [Alarm("outputs_spared", f"c{n}", "give `carousel resume`") for n in range(3)]
+    served.status.add_alarms([*mild, Alarm("outputs_stranded", "reco", "two are away", host="d2")])
+    open_page(browser, served)
+    first = browser.find_element(By.CSS_SELECTOR, "#alarms .banner").text
+    assert first.startswith("two are away\ncritical: act now – on d2 – at risk: Those outputs")
+    assert "`" not in text(browser, "alarms")
+    served.status = None
+    shows(browser, "trouble", "See that most coordinators and storage nodes run")
+    assert browser.find_elements(By.CSS_SELECTOR, "#trouble a") == []

@@ -54,7 +54,7 @@ def test_failures_show_the_held_tasks_and_not_one_that_has_committed(browser, ca
     carousel("wait", "reco", status=3)
     browser.get(carousel.json("page")["url"])
     shows(browser, "campaigns", "failed attempts")
-    browser.find_element(By.CSS_SELECTOR, "#campaigns button").click()
+    click(browser, "failed attempts")
     shows(browser, "failures", "By cause")
     held, passing, *_ = (it.text for it in browser.find_elements(By.CSS_SELECTOR, "dialog .unit"))
     assert "2 held tasks: 0, 1" in held
@@ -146,3 +146,63 @@ def test_no_request_of_the_page_has_to_time_out_when_the_leader_hangs(browser, t
         shows(browser, "alarms", f"coordinator {leader} is")
     finally:
         local.resume(leader)
+
+
+def click(browser, label):
+    browser.find_element(By.XPATH, f"//button[contains(., '{label}')]").click()
+
+
+def test_a_stop_shows_who_and_why_and_its_undoing_is_not_advised(browser, carousel):
+    carousel("token", "create", "olga", "--role", "operator", "--to", "olga")
+    carousel("submit", carousel.campaign("reco", ["sleep", "1000"], EVERY_FILE))
+    carousel("pause", "reco", "--reason", "disk <b>swap", "-c", "olga")
+    carousel("drain", "w1", "--reason", "new kernel")
+    browser.get(carousel.json("page")["url"])
+    shows(browser, "campaigns", "olga paused reco at")
+    row = text(browser, "campaigns")
+    assert "disk <b>swap" in row and "carousel resume" not in row and "owner" not in row
+    assert "operator drained the workers on w1 on" in text(browser, "stops")
+    assert "new kernel" in text(browser, "stops")
+    assert "every open campaign is paused" in text(browser, "tiles")
+    click(browser, "reco")
+    shows(browser, "details", "asked by olga: disk <b>swap")
+    assert "sleep 1000" in text(browser, "details")
+    carousel("cancel", "reco", "--yes")
+    shows(browser, "details", "operator cancelled reco")
+
+
+def test_a_search_leads_to_a_file(browser, carousel):
+    carousel("submit", carousel.campaign("reco", ["cp", "{input}", "{output}/out"], EVERY_FILE))
+    carousel("wait", "reco")
+    browser.get(carousel.json("page")["url"])
+    shows(browser, "campaigns", "reco")
+    browser.find_element(By.ID, "search").send_keys("/f003.dat")
+    shows(browser, "campaigns", "Look for the file /f003.dat")
+    click(browser, "Look for the file")
+    shows(browser, "details", "task 3 of reco: committed; its output is on s")
+    browser.find_element(By.ID, "details-close").click()
+    browser.find_element(By.ID, "search").send_keys("x\n")
+    shows(browser, "details", "inventory")
+
+
+@pytest.mark.parametrize("keys", [{"retries": 0}, {"temporary_exit_codes": [75]}])
+def test_failures_lead_with_unfinished_tasks_and_follow_a_retry(browser, carousel, tmp_path, keys):
+    script = f"""
+    case $CAROUSEL_TASK in 0|1|2) [ -e {tmp_path}/mended ] || {{ echo no database; exit 75; }};; esac
+    echo done > $CAROUSEL_OUTPUT/out
+    """
+    carousel("submit", carousel.campaign("reco", ["sh", "-c", script], EVERY_FILE, **keys))
+    if "retries" in keys:
+        carousel("wait", "reco", status=3)
+        carousel("pause", "reco")
+        carousel("defer", "reco", "--yes")
+    eventually(lambda: "latest of 3 unfinished tasks" in carousel("failures", "reco"))
+    browser.get(carousel.json("page")["url"])
+    shows(browser, "campaigns", "failed attempts")
+    click(browser, "failed attempts")
+    shows(browser, "failures", "3 unfinished tasks: 0, 1, 2")
+    assert "no database" in text(browser, "failures") and "(/f00" in text(browser, "failures")
+    (tmp_path / "mended").touch()
+    carousel("resume", "reco")
+    shows(browser, "failures", "it has committed since")
+    assert "unfinished" not in text(browser, "failures")

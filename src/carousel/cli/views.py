@@ -366,12 +366,9 @@ def _rate(host: FailureGroup) -> tuple[str, str]:
 
 def failure(group: FailureGroup) -> str:
     tail = "\n".join(group.log_tail.splitlines()[-LOG_TAIL_LINES:])
-    where = f" on {group.host}" * bool(group.host)
-    where = f" ({group.input})" * bool(group.input) + where
-    latest = (
-        f"latest of {count(group.unfinished, 'unfinished task')}" if group.unfinished else "latest"
-    )
-    latest = f"latest of {count(group.held, 'held task')}" if group.held else latest
+    where = f" ({group.input})" * bool(group.input) + f" on {group.host}" * bool(group.host)
+    tasks = (group.held, "held task") if group.held else (group.unfinished, "unfinished task")
+    latest = f"latest of {count(*tasks)}" if tasks[0] else "latest"
     since = "; it has committed since" * group.task_committed
     return (
         f"{group.count:,} x {group.key}; {latest}: task {group.task}{where} "
