@@ -91,11 +91,11 @@ def test_the_command_in_a_notice_starts_the_node_with_its_own_folder(carousel, t
     told = notice["alarm"]
     assert (notice["cluster"], told["kind"], told["host"]) == (
         "helix",
-        "storage_away",
+        "storage_awaited",
         os.uname()[1],
     )
-    assert notice["help"] == carousel.json("explain", "storage_away")
-    assert f"[cluster helix; host {told['host']}; warning: it can wait" in notice["text"]
+    assert notice["help"] == carousel.json("explain", "storage_awaited")
+    assert f"[cluster helix; host {told['host']}; critical: act now" in notice["text"]
     path = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
     subprocess.run(["sh", "-c", told["commands"][0]], cwd="/", env={"PATH": path}, check=True)
     eventually(lambda: all(node.state == "up" for node in carousel.client.status().storage))
@@ -105,10 +105,19 @@ def test_the_cap_changes_while_a_campaign_runs_and_outlasts_a_restart(carousel, 
     script = f"until [ -e {tmp_path}/go ]; do sleep 0.1; done; cp {{input}} {{output}}/out"
     carousel("submit", carousel.campaign("reco", ["sh", "-c", script], EVERY_FILE))
     eventually(carousel.staged)
+    twenty = {"files": ["/f0[01]*"], "files_per_task": 20}
+    wide = carousel.campaign("wide", ["cat", "{inputs}", ">", "all"], twenty)
+    assert "raise the cap with `carousel cap`" in carousel("submit", wide, status=2)
     assert "can stage 36 kB in all" in carousel("cap", "37kB", status=2)
     carousel("cap", "36kB")
     eventually(lambda: carousel.client.status().buffer.usable_bytes == 36_000)
-    eventually(lambda: len(carousel.staged()) > 12)
+    assert "accepted" in carousel("submit", wide)
+    assert "need" in carousel("cap", "6kB", status=2)
+    (tmp_path / "go").touch()
+    carousel("wait", "wide", "reco")
+    (tmp_path / "go").unlink()
+    carousel("submit", carousel.campaign("again", ["sh", "-c", script], EVERY_FILE))
+    eventually(lambda: len(carousel.staged()) > 6)
     carousel("cap", "6kB")
     assert carousel.json("audit")["problems"] == []
     carousel.local.kill("c1")
@@ -116,7 +125,7 @@ def test_the_cap_changes_while_a_campaign_runs_and_outlasts_a_restart(carousel, 
     carousel.local.wait_ready()
     assert carousel("cap") == "The cap is 6 kB.\n"
     (tmp_path / "go").touch()
-    carousel("wait", "reco")
+    carousel("wait", "again")
     eventually(lambda: sum(it.share_bytes for it in carousel.client.status().storage) <= 6_000)
     assert carousel.client.status().alarms == []
 

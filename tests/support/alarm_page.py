@@ -7,7 +7,8 @@ from carousel.protocol.alarm_guides import GUIDES, URGENCY
 PAGE = Path(__file__).parents[2] / "docs/alarms.md"
 HEAD = """# Alarms
 
-`carousel explain KIND` prints one row of this page. [monitoring.md](monitoring.md#alarms) says where alarms are shown.
+`carousel explain KIND` prints one row of this page.
+[monitoring.md](monitoring.md#alarms) says where alarms are shown.
 This page is generated from the product's table, by `python -m tests.support.alarm_page`.
 """
 

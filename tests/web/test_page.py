@@ -232,8 +232,10 @@ def test_the_most_severe_alarm_comes_first_with_its_risk_and_cure(browser, serve
     mild = [Alarm("outputs_spared", f"c{n}", "give `carousel resume`") for n in range(3)]
     served.status.add_alarms([*mild, Alarm("outputs_stranded", "reco", "two are away", host="d2")])
     open_page(browser, served)
+    browser.find_element(By.CSS_SELECTOR, "#alarms summary").click()
+    browser.execute_script("draw()")
     first = browser.find_element(By.CSS_SELECTOR, "#alarms .banner").text
-    assert first.startswith("two are away\ncritical: act now – on d2 – at risk: Those outputs")
+    assert first.startswith("two are away\ncritical: act now; on d2\nAt risk\nThose outputs")
     assert "`" not in text(browser, "alarms")
     served.status = None
     shows(browser, "trouble", "See that most coordinators and storage nodes run")

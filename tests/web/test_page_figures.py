@@ -26,7 +26,7 @@ def test_a_late_campaign_does_not_date_the_end_of_one_that_has_no_forecast(brows
 def test_a_backtick_in_a_name_is_shown_and_makes_no_command(browser, served):
     served.status.add_alarms([Alarm("delivery_failing", "reco", "/a`b fails", ("rm 'a`b'", "ls"))])
     open_page(browser, served)
-    assert text(browser, "alarms") == "/a`b fails. Try rm 'a`b' or ls"
+    assert text(browser, "alarms").split("\n")[0] == "/a`b fails. Try rm 'a`b' or ls"
     commands = browser.find_elements(By.CSS_SELECTOR, "#alarms code")
     assert [command.text for command in commands] == ["rm 'a`b'", "ls"]
 

@@ -182,13 +182,13 @@ def test_a_search_leads_to_a_file(browser, carousel):
     shows(browser, "details", "task 3 of reco: committed; its output is on s")
     browser.find_element(By.ID, "details-close").click()
     browser.find_element(By.ID, "search").send_keys("x\n")
-    shows(browser, "details", "inventory")
+    shows(browser, "details", "no file named '/f003.datx'")
 
 
 @pytest.mark.parametrize("keys", [{"retries": 0}, {"temporary_exit_codes": [75]}])
 def test_failures_lead_with_unfinished_tasks_and_follow_a_retry(browser, carousel, tmp_path, keys):
     script = f"""
-    case $CAROUSEL_TASK in 0|1|2) [ -e {tmp_path}/mended ] || {{ echo no database; exit 75; }};; esac
+    if [ $CAROUSEL_TASK -lt 3 ] && [ ! -e {tmp_path}/mended ]; then echo no database; exit 75; fi
     echo done > $CAROUSEL_OUTPUT/out
     """
     carousel("submit", carousel.campaign("reco", ["sh", "-c", script], EVERY_FILE, **keys))

@@ -3,8 +3,9 @@
 
 const fullMoment = (at) => `${utc(at, { ...DATE, ...SECOND })} UTC`;
 
-// Messages mark commands and names with backticks.
-const withCode = (text) => text.split(/`([^`]+)`/).map((part, n) => (n % 2 ? el("code", part) : part));
+// Messages mark commands with backticks. A user's name may imitate that, so none becomes a `code`.
+const withCode = (text, marked = /`(carousel [^`]+)`/) =>
+  text.split(marked).map((part, n) => (n % 2 ? el("samp", part) : part));
 
 const campaignLink = (name) => action("button.link", name, { campaign: name });
 const fileLink = (name) => action("button.link", name, { file: name });
@@ -73,9 +74,8 @@ function alarmGuide({ kind, severity, host }, guides) {
   const guide = own(guides.kinds, kind);
   const urgency = `${severity}: ${guides.urgency[severity]}`;
   return el(
-    "div.guide",
-    el("b", urgency),
-    host ? ` – on ${host}` : "",
-    guide && [" – at risk: ", guide.at_risk, " To cure it: ", ...withCode(guide.cure)],
+    "details.guide",
+    el("summary", el("b", urgency), host ? `; on ${host}` : ""),
+    guide && facts([["At risk", guide.at_risk], ["Cure", withCode(guide.cure, /`([^`]+)`/)]]),
   );
 }

@@ -66,6 +66,7 @@ function patch(parent, wanted) {
   const [before, after] = [[...parent.childNodes], [...wanted.childNodes]];
   after.forEach((node, index) => {
     const old = before[index];
+    if (old?.open) node.open = true; // what the reader has unfolded stays so
     if (!old) parent.append(node);
     else if (!old.cloneNode().isEqualNode(node.cloneNode())) old.replaceWith(node);
     else if (!old.isEqualNode(node)) patch(old, node);
