@@ -254,7 +254,9 @@ class Replanner(Generic[E]):
                 f"{size(most_bytes)}, and a file of {size(largest_bytes)} is still "
                 "to be read"
             )
-        need_bytes = guard.need_bytes if guard else 0
+        # The guard outlasts the last campaign with several inputs a task, until the next plan.
+        has_joins = any(not it.single for it in self._catalog.unfinished.values() if it.reads_tape)
+        need_bytes = guard.need_bytes if guard and has_joins else 0
         if need_bytes > buffer_bytes and buffer_bytes < sum(plan.demand.shares):
             raise Conflict(
                 f"the running campaigns need {size(need_bytes)} of buffer to finish, which is more "

@@ -138,4 +138,5 @@ def _long_waits(context: Context) -> Iterator[Alarm]:
         if whats:
             wait = "waits" if len(whats) == 1 else "wait"
             message = f"{', '.join(whats)} {wait} for {absence(context, node)}"
-            yield Alarm("storage_awaited", node.facts.name, message)
+            start = () if node.presence.answers else (f"carousel storage {node.facts.name}",)
+            yield Alarm("storage_awaited", node.facts.name, message, start)

@@ -307,8 +307,10 @@ byId("alarms").addEventListener("click", (event) => {
 byId("search").addEventListener("input", ({ target }) => choose({ search: target.value.trim() }));
 for (const id of ["state", "sort"])
   byId(id).addEventListener("change", ({ target }) => choose({ [id]: target.value }));
-byId("search").addEventListener("keydown", ({ key, target }) => {
-  if (key === "Enter" && target.value.includes("/")) openDetails({ file: target.value.trim() });
+byId("search").addEventListener("keydown", (event) => {
+  if (event.key !== "Enter" || !event.target.value.includes("/")) return;
+  event.preventDefault(); // or the same key press would close the dialog
+  openDetails({ file: event.target.value.trim() });
 });
 document.body.addEventListener("click", ({ target: { dataset } }) => {
   if ("campaign" in dataset || "file" in dataset) openDetails(dataset);
