@@ -8,13 +8,14 @@ from contextlib import suppress
 from functools import lru_cache
 from pathlib import Path
 from typing import Annotated, Any, Literal, get_args
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta
 
 from carousel import files
 from carousel.errors import BadInput, CarouselError, NotFound, VersionMismatch
-from carousel.protocol.commands import Count, Name, Seconds, Strict
+from carousel.protocol.commands import Count, Name, PersonRole, Seconds, Strict
 from carousel.protocol.drive_kinds import DRIVE_KINDS, DriveKind
 from carousel.protocol.location import GRID_URL, place_of
 from carousel.protocol.tape import MAIN, MAX_LIBRARIES, TAPE
@@ -54,7 +55,7 @@ class Listener(Strict, frozen=True, kw_only=True):
 
     @property
     def on_loopback(self) -> bool:
-        return all(_is_loopback(host) for host in (self.host, self.listen or self.host))
+        return all(is_loopback(host) for host in (self.host, self.listen or self.host))
 
 
 class CoordinatorConfig(Listener, frozen=True, kw_only=True):
@@ -226,6 +227,34 @@ class Endpoint(Strict, frozen=True, kw_only=True):
         return not {group, "*"}.isdisjoint(self.groups)
 
 
+class Grant(Strict, frozen=True, kw_only=True):
+    role: PersonRole
+    group: Name | None = None
+
+    def __post_init__(self) -> None:
+        if self.group and self.role != "owner":
+            raise ValueError("only the role owner has a `group`")
+
+
+class Login(Strict, frozen=True, kw_only=True):
+    """The site's OpenID Connect issuer. A person in none of `groups` cannot sign in."""
+
+    issuer: str
+    client_id: Annotated[str, Meta(min_length=1)]
+    groups: dict[str, Grant]  # by the name that the issuer gives a group
+    groups_claim: str = "groups"
+    name_claim: str = "preferred_username"
+    scopes: list[str] = msgspec.field(default_factory=lambda: ["profile"])
+    lifetime_s: Annotated[float, Meta(gt=0, le=366 * 86_400)] = 86_400  # of a sign-in
+    authorities: str | None = None  # a PEM file; default: the system's
+
+    def __post_init__(self) -> None:
+        parts = urlsplit(self.issuer)
+        is_local = parts.scheme == "http" and is_loopback(parts.hostname or "")
+        if parts.scheme != "https" and not is_local:
+            raise ValueError("`issuer` must begin with https://")
+
+
 class Timers(Strict, frozen=True, kw_only=True):
     """In wall seconds."""
 
@@ -261,6 +290,7 @@ class Cluster(Strict, frozen=True, kw_only=True):
     tape: AnyTapeConfig
     library: dict[Name, AnyTapeConfig] | None = None  # further ones, beside `tape`
     endpoint: list[Endpoint] | None = None
+    login: Login | None = None
     timers: Timers = msgspec.field(default_factory=Timers)
 
     @property
@@ -479,7 +509,7 @@ def closed_endpoint(folder: Path, url: str, path: str) -> Endpoint | None:
     return None if all(map(inner.admits, outer.groups)) else inner
 
 
-def _is_loopback(host: str) -> bool:
+def is_loopback(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback
     except ValueError:

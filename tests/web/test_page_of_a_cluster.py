@@ -8,9 +8,12 @@ from msgspec.structs import replace
 from selenium.webdriver.common.by import By
 
 from carousel.client import AsyncClient, Client
+from carousel.config import Grant, Login
 from carousel.net import security
 from carousel.protocol import commands as c
+from carousel.site import init
 from carousel.waits import in_thread
+from tests.support import issuers
 from tests.support.clusters import Shell, write_files
 from tests.support.pages import shows, text
 from tests.support.requests import campaign, small
@@ -206,3 +209,18 @@ def test_failures_lead_with_unfinished_tasks_and_follow_a_retry(browser, carouse
     carousel("resume", "reco")
     shows(browser, "failures", "it has committed since")
     assert "unfinished" not in text(browser, "failures")
+
+
+@issuers.needs_issuer
+def test_the_page_signs_a_person_in_at_the_issuer(browser, carousel):
+    with issuers.running() as issuer:
+        issuer.add("u1", "ann", "/helix")
+        table = Login(issuer=issuer.url, client_id="page", groups={"/helix": Grant(role="reader")})
+        site = init.save(carousel.site.folder, replace(carousel.site.cluster, login=table))
+        issuers.give_secret(site)
+        browser.get(url := site.url(site.coordinator("c1")))
+        browser.find_element(By.PARTIAL_LINK_TEXT, "Sign in with your site's account").click()
+        browser.find_element(By.NAME, "sub").send_keys("u1\n")
+        eventually(lambda: browser.current_url == f"{url}/")
+        shows(browser, "tiles", "Busy slots")
+    assert [it["name"] for it in carousel.json("token", "list")] == ["ann"]

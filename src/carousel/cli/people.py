@@ -1,5 +1,6 @@
 """Named tokens, campaigns' owners, and who decided what."""
 
+import shlex
 from pathlib import Path
 from typing import Annotated
 
@@ -20,6 +21,27 @@ from carousel.protocol.commands import PersonRole
 from carousel.units import moment
 
 NameArgument = Annotated[str, typer.Argument(help="The name of whoever holds the token.")]
+
+
+def login(
+    url: Annotated[str, typer.Argument(help="A coordinator, such as https://HOST:7400.")],
+    ca: Annotated[
+        Path | None, common.option("FILE", "The cluster's ca.pem, from its operators.")
+    ] = None,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Sign in with your site's account. That makes, or renews, your folder for --cluster."""
+    from carousel.client import login
+
+    session = login(url, cluster, ca)
+    group = f", in the group {session.group}" if session.group else ""
+    until = f", until {moment(session.expires_at)}" if session.expires_at else ""
+    text = f"You are {session.name}, with the role {session.role}{group}{until}.\n"
+    folder = shlex.quote(str(cluster.resolve()))
+    text += f"To use that from any folder: export CAROUSEL_CLUSTER={folder}"
+    keys = ("name", "role", "group", "expires_at")
+    common.emit({key: getattr(session, key) for key in keys}, as_json, text)
 
 
 def token_create(
@@ -101,5 +123,6 @@ def register(app: typer.Typer) -> None:
     token.command("revoke")(token_revoke)
     app.add_typer(token, name="token", rich_help_panel=common.REPAIR)
     groups.register(app)
+    app.command(rich_help_panel=common.START)(login)
     app.command(rich_help_panel=common.STEER)(assign)
     app.command(rich_help_panel=common.SEE)(decisions)

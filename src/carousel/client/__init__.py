@@ -9,5 +9,6 @@ with Client("cluster") as client:
 from carousel.client.blocking import Client
 from carousel.client.calls import AsyncClient
 from carousel.client.reasons import because
+from carousel.client.sign_in import login
 
-__all__ = ["AsyncClient", "Client", "because"]
+__all__ = ["AsyncClient", "Client", "because", "login"]

@@ -1,6 +1,5 @@
 """A person's folder: the cluster's addresses, its authority, and a token of their own."""
 
-import secrets
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,8 +9,6 @@ from carousel import config, files
 from carousel.config import Site
 from carousel.errors import BadInput, Conflict, Forbidden, TooLarge
 from carousel.net import security
-
-TOKEN_BYTES = 32
 
 
 @contextmanager
@@ -24,17 +21,22 @@ def personal_folder(site: Site, folder: Path) -> Iterator[str]:
             raise Conflict(f"{folder} exists already: name a new folder")
         yield security.digest(security.token(Site(folder), "personal"))
         return
-    token = security.PERSONAL_PREFIX + secrets.token_hex(TOKEN_BYTES)
-    authority = security.authority_files(site, security.AUTHORITY).certificate
-    contents = {path: path.read_bytes() for path in (site.folder / config.FILE_NAME, authority)}
-    contents[security.token_path(site, "personal")] = f"{token}\n".encode()
-    files.make_folder(folder, 0o700)
-    for path, data in contents.items():
-        copy = folder / path.relative_to(site.folder)
-        files.make_folder(copy.parent, 0o700)
-        files.write_atomic(copy, data, files.OWNER_ONLY)
+    token = security.new_personal_token()
+    authority = security.authority_files(site, security.AUTHORITY).certificate.read_bytes()
+    write_folder(folder, (site.folder / config.FILE_NAME).read_bytes(), authority, token)
     try:
         yield security.digest(token)
     except (BadInput, Conflict, Forbidden, TooLarge):
         shutil.rmtree(folder)
         raise
+
+
+def write_folder(folder: Path, cluster_toml: bytes, authority: bytes, token: str) -> None:
+    files.make_folder(folder, 0o700)
+    files.write_atomic(folder / config.FILE_NAME, cluster_toml, files.OWNER_ONLY)
+    files.make_folder((site := Site(folder)).secrets, 0o700)
+    certificate = security.authority_files(site, security.AUTHORITY).certificate
+    files.write_atomic(certificate, authority, files.OWNER_ONLY)
+    files.write_atomic(
+        security.token_path(site, "personal"), f"{token}\n".encode(), files.OWNER_ONLY
+    )

@@ -27,6 +27,7 @@ from carousel.coordinator import (
     holdings,
     inquiries,
     inventory,
+    login,
     notifier,
     sent,
     tables,
@@ -56,6 +57,7 @@ from carousel.protocol.api import (
 from carousel.protocol.commands import AnyCommand, SetHook
 from carousel.protocol.delivery import ManifestPage
 from carousel.protocol.operation import CAPACITY_PATH, REPORTS_PATH, Capacity, NodeReport
+from carousel.protocol.people import SESSION_PATH
 from carousel.protocol.status import CampaignQuery, CoordinatorStatus
 from carousel.waits import first
 from carousel.web import metrics, page
@@ -153,6 +155,7 @@ class Api:
             "/v1/usage": _confirmed(_usage),
             "/v1/decisions": _confirmed(_decisions),
             "/v1/hooks": _confirmed(_hooks),
+            SESSION_PATH: _confirmed(login.session),
             CAPACITY_PATH: _confirmed(_capacity),
             REPORTS_PATH: self._reports,
             "/v1/uploads/{id}": _download,

@@ -25,6 +25,7 @@ from carousel.coordinator import (
     calls,
     downloads,
     growth,
+    login,
     memory,
     samples,
     scratch,
@@ -128,13 +129,17 @@ class Coordinator:
         if request.path.removeprefix(wire.THROUGH) == BACKUP_PATH:
             raise Forbidden("a backup holds secrets, so it takes the cluster's own operator token")
         known = self._replica.catalog.site.people.tokens.get(security.digest(token))
+        if known and known.has_expired(time.time()):
+            raise Forbidden(f"the sign-in of {known.name} has expired: give `carousel login` again")
         if known and known.revoked_at is not None:
             raise Forbidden(f"the token of {known.name} has been revoked")
         is_stale = time.monotonic() > self._current_at + TRUST_TOKENS_S
         if not self.leading and (known is None or is_stale):
             raise Unavailable(f"{self._name} does not lead, and cannot vouch for this token")
         if known is None:
-            raise Forbidden("the token is not one of this cluster's")
+            again = ". If it is from a sign-in, give `carousel login` again"
+            advice = again if self.site.reread().login else ""
+            raise Forbidden(f"the token is not one of this cluster's{advice}")
         return Identity(known.role, known.name)
 
     async def keep_up(self) -> NoReturn:
@@ -213,6 +218,7 @@ class Coordinator:
                 self._tell_addresses(leader),
                 self.watch.record_history(leader),
                 growth.follow(self.leading),
+                login.end_expired(leader),
                 downloads.cancel_unattended(self.leading),
                 self.watch.survey_crowd(leader),
             )
@@ -247,7 +253,9 @@ async def _serve(site: Site, name: str, data: Path) -> None:
         app.on_response_prepare.append(calls.end_plain_connection)
         app.add_routes([*api.Api(coordinator).routes(), *coordinator.log.routes()])
         app.add_routes(health.routes(coordinator.is_ready))
-        page.add_to(app, site.coordinator_urls)
+        logins = login.Logins(site, name, lambda: coordinator.leading, coordinator.log.leader)
+        app.add_routes(logins.routes())
+        page.add_to(app, site.coordinator_urls, lambda: site.reread().login is not None)
         async with (
             RelayProcesses(site, name, coordinator.worker_links) as relays,
             http.serve(app, site, site.coordinator(name), divert=relays.take),

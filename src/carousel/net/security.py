@@ -4,6 +4,7 @@ import hashlib
 import math
 import os
 import re
+import secrets
 import ssl
 import time
 from dataclasses import dataclass
@@ -20,6 +21,7 @@ AUTHORITY = "ca"
 ETCD_AUTHORITY = "etcd-ca"
 # Named tokens begin so. A server that cannot judge one can then say that, rather than refuse it.
 PERSONAL_PREFIX = "person"
+PERSONAL_TOKEN_BYTES = 32
 _DIGEST_ROW = re.compile("[0-9a-f]{64}( [0-9]+)?")
 _EARLIER_ROW = re.compile(rb"([0-9a-f]{64}) ([0-9A-Za-z]+) ([0-9]+)\n")
 # A token that was made with an overlap ends with the time from which it is to be shown.
@@ -53,6 +55,15 @@ def token_path(site: Site, role: Credential) -> Path:
 def earlier_path(site: Site, role: Credential) -> Path:
     """A line has a token's digest, a token to show in its place, and the Unix time until which."""
     return site.secrets / f"{role}.earlier"
+
+
+def login_secret_path(site: Site) -> Path:
+    """It holds the client secret that the site's issuer has given the cluster, if there is one."""
+    return site.secrets / "login.secret"
+
+
+def new_personal_token() -> str:
+    return PERSONAL_PREFIX + secrets.token_hex(PERSONAL_TOKEN_BYTES)
 
 
 def digest_path(site: Site, role: Role) -> Path:
@@ -161,12 +172,12 @@ def server_ssl(site: Site, name: str) -> ssl.SSLContext | None:
 def client_ssl(site: Site) -> ssl.SSLContext | bool:
     if not site.cluster.tls:
         return True
-    return _trusting(authority_files(site, AUTHORITY).certificate)
+    return trusting(authority_files(site, AUTHORITY).certificate)
 
 
 def mutual_ssl(files: TlsFiles) -> ssl.SSLContext:
     """Make the context for a client that shows a certificate too, as etcd's must."""
-    context = _trusting(files.authority)
+    context = trusting(files.authority)
     _load_identity(context, files)
     return context
 
@@ -178,7 +189,7 @@ def with_common_rules(context: ssl.SSLContext) -> ssl.SSLContext:
     return context
 
 
-def _trusting(authority: Path) -> ssl.SSLContext:
+def trusting(authority: Path) -> ssl.SSLContext:
     try:
         return with_common_rules(ssl.create_default_context(cafile=_present(authority)))
     except ssl.SSLError as error:

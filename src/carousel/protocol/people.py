@@ -10,6 +10,18 @@ from carousel.protocol.status import CampaignState, View
 MAX_REASON_CHARACTERS = 500
 REASON_HEADER = "Carousel-Reason"  # percent-encoded UTF-8
 CALL_HEADER = "Carousel-Call"  # an id that a call's copies share, a dot, and this copy's number
+LOGIN_PATH, CALLBACK_PATH, SESSION_PATH = "/login", "/login/callback", "/v1/session"
+
+
+class Session(View, kw_only=True):
+    """Who holds a named token, and the files that their folder needs."""
+
+    name: str
+    role: PersonRole
+    group: str | None
+    expires_at: float | None
+    cluster_toml: str
+    authority: str  # ca.pem
 
 
 class Person(View, kw_only=True):
@@ -21,6 +33,7 @@ class Person(View, kw_only=True):
     revoked_at: float | None = None
     campaigns: list[str] = []  # that they own
     group: str | None = None
+    expires_at: float | None = None  # of their latest sign-in
 
 
 class Group(View, kw_only=True):

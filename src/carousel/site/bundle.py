@@ -65,6 +65,7 @@ def _needs(site: Site, name: str) -> list[Path]:
             own = [security.node_files(site, name)]
             if isinstance(node, CoordinatorConfig):
                 own.append(security.etcd_files(site, name))
+                paths += filter(Path.exists, [security.login_secret_path(site)])
             paths += [path for tls in own for path in (tls.authority, tls.certificate, tls.key)]
             return paths + [security.digest_path(site, role) for role in ROLES]
     choices = [node.name for node in site.cluster.listeners]

@@ -47,14 +47,18 @@ def reads(request: web.Request) -> bool:
     return resource is not None and resource.canonical in _READS
 
 
-def add_to(app: web.Application, coordinators: Callable[[], Mapping[str, str]]) -> None:
+def add_to(
+    app: web.Application,
+    coordinators: Callable[[], Mapping[str, str]],
+    has_issuer: Callable[[], bool] = bool,
+) -> None:
     """`coordinators` gives the present URL of each, by name."""
     texts = {path: asset(name) for path, name in _FILES.items()}
 
     async def serve(request: web.Request) -> web.Response:
         text, urls = texts[request.path], coordinators()
         if request.path == "/static/live.js":
-            text += f"\nstart({json.dumps(urls)}, {_GUIDES});\n"
+            text += f"\nstart({json.dumps(urls)}, {_GUIDES}, {json.dumps(has_issuer())});\n"
         # A policy cannot name an IPv6 address, only its port.
         others = " ".join(re.sub(r"\[.*]", "*", url) for url in urls.values())
         headers = _HEADERS | {"Content-Security-Policy": _POLICY.format(others=others)}

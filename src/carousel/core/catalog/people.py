@@ -19,6 +19,17 @@ class Token(msgspec.Struct):
     role: PersonRole
     issued_at: float
     revoked_at: float | None = None
+    subject: str = ""  # these two are as in TokenIssued
+    expires_at: float | None = None
+    frees_name: bool = False  # an operator has revoked it
+
+    @property
+    def holds_name(self) -> bool:
+        """Whether nobody else may sign in under its name."""
+        return not self.frees_name
+
+    def has_expired(self, now: float) -> bool:
+        return self.expires_at is not None and now >= self.expires_at
 
 
 class People(msgspec.Struct):
@@ -43,10 +54,11 @@ class People(msgspec.Struct):
     def apply(self, record: PeopleRecord) -> None:
         match record:
             case r.TokenIssued():
-                self.tokens[record.sha256] = Token(record.name, record.role, record.at)
-                self.groups[record.name] = record.group or ""
+                self._issue(record)
             case r.TokenRevoked():
-                self.tokens[record.sha256].revoked_at = record.at
+                token = self.tokens[record.sha256]
+                token.revoked_at = token.revoked_at or record.at
+                token.frees_name = not record.keeps_name
             case r.OwnerChanged(owner=None):
                 self.owners.pop(record.campaign, None)
             case r.OwnerChanged(owner=str(owner)):
@@ -63,6 +75,15 @@ class People(msgspec.Struct):
             case r.DeleteEnded():
                 self.deletes.append((record.campaign, record.superseded, record.through))
                 del self.deletes[:-MAX_DECISIONS]
+
+    def _issue(self, record: r.TokenIssued) -> None:
+        """The name's earlier sign-ins that have ended are forgotten: nothing can repeat those."""
+        for key, token in list(self.tokens.items()):
+            if token.name == record.name and token.subject and token.revoked_at is not None:
+                del self.tokens[key]
+        signed_in = record.subject, record.expires_at
+        self.tokens[record.sha256] = Token(record.name, record.role, record.at, None, *signed_in)
+        self.groups[record.name] = record.group or ""
 
     def _note_stops(self, record: r.Signed) -> None:
         for kind, subject in (*record.lifts, *record.stops):

@@ -7,15 +7,15 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.people.groups import check_priority
+from carousel.core.people.logins import ROLE_TOKENS, SignIn, sign_in
 from carousel.errors import BadInput, Conflict, NotFound, TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.people import Person
 from carousel.protocol.storage import Readers
 
 MAX_TOKENS = 1_000  # that are valid
-ROLE_TOKENS = ("operator", "viewer", "worker", "node")
 
-TokenCommand = c.IssueToken | c.RevokeToken | c.SetOwner
+TokenCommand = c.IssueToken | c.RevokeToken | c.SetOwner | SignIn
 Change = tuple[str, list[r.Record]]  # how things then stand, and the records that it takes
 
 
@@ -27,6 +27,8 @@ class Tokens:
         match command:
             case c.IssueToken():
                 return self._issue(command)
+            case SignIn():
+                return sign_in(self._context.catalog, self._context.now, command)
             case c.RevokeToken():
                 return self._revoke(command.name)
             case c.SetOwner():
@@ -34,16 +36,20 @@ class Tokens:
 
     def greet(self, peer: Peer) -> None:
         """Tell a storage node whose tokens may read outputs."""
+        if readers := self._readers():
+            self._context.send(peer, readers)
+
+    def _readers(self) -> Readers | None:
         # A restored catalog may have forgotten every token that the node knows.
-        if self._people.tokens or self._context.catalog.site.restored_floor:
-            valid = self._people.valid()
-            getters = [digest for digest, token in valid.items() if token.role != "reader"]
-            self._context.send(peer, Readers(list(valid), getters))
+        if not (self._people.tokens or self._context.catalog.site.restored_floor):
+            return None
+        valid = self._people.valid()
+        return Readers(list(valid), [key for key, it in valid.items() if it.role != "reader"])
 
     def applied(self, record: r.Record) -> None:
-        if isinstance(record, r.TokenIssued | r.TokenRevoked):
+        if isinstance(record, r.TokenIssued | r.TokenRevoked) and (readers := self._readers()):
             for peer in self._context.node_at:
-                self.greet(peer)
+                self._context.send(peer, readers)
 
     def people(self) -> list[Person]:
         """Each name once, with its latest token."""
@@ -62,6 +68,7 @@ class Tokens:
                 issued_at=token.issued_at,
                 revoked_at=token.revoked_at,
                 campaigns=owned[name],
+                expires_at=token.expires_at,
                 group=self._people.groups.get(name) or None,
             )
             for name, token in sorted(latest.items())
@@ -87,13 +94,14 @@ class Tokens:
             return what, []
         if any(token.name.lower() == name.lower() for token in valid.values()):
             raise Conflict(f"{name} has a token: revoke it first. They will keep their campaigns")
-        if len(valid) >= MAX_TOKENS:
+        if sum(not token.subject for token in valid.values()) >= MAX_TOKENS:
             raise TooLarge(f"{MAX_TOKENS:,} tokens are valid, which is the limit: revoke one")
         return what, [r.TokenIssued(self._context.now, name, issue.role, issue.sha256, issue.group)]
 
     def _revoke(self, name: str) -> Change:
         person = self._person(name)
-        theirs = [key for key, token in self._people.valid().items() if token.name == name]
+        tokens = self._people.tokens.items()
+        theirs = [key for key, token in tokens if token.name == name and token.holds_name]
         kept = f"; their campaigns go on: {', '.join(person.campaigns)}" * bool(person.campaigns)
         records: list[r.Record] = [r.TokenRevoked(self._context.now, key) for key in theirs]
         return f"the token of {name} is revoked{kept}", records

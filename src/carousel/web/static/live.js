@@ -182,7 +182,7 @@ function markOld() {
 }
 
 function showFailure(error) {
-  if (isForbidden(error)) return signOut(WRONG_TOKEN);
+  if (isForbidden(error)) return signOut(error.message.includes("expired") ? "Your sign-in has expired." : WRONG_TOKEN);
   markOld();
   // A browser that was told to trust this coordinator's certificate alone cannot ask the others.
   const links = [...elsewhere].flatMap(([name, url]) => {
@@ -326,7 +326,8 @@ matchMedia("(prefers-color-scheme: dark)").addEventListener("change", draw);
 document.addEventListener("visibilitychange", poll);
 
 // The coordinator that serves this file adds the call.
-function start(coordinators, guides) {
+function start(coordinators, guides, hasIssuer) {
+  byId("issuer").hidden = !hasIssuer;
   view.guides = guides;
   for (const [name, url] of Object.entries(coordinators)) {
     if (url !== location.origin) elsewhere.set(name, url);

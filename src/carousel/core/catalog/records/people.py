@@ -13,10 +13,13 @@ class TokenIssued(Record):
     role: PersonRole
     sha256: str
     group: str | None = None
+    subject: str = ""  # for a sign-in: the issuer, and its id for the person
+    expires_at: float | None = None
 
 
 class TokenRevoked(Record):
     sha256: str
+    keeps_name: bool = False  # no operator has asked for it, so nobody else may take the name
 
 
 class OwnerChanged(Record):
