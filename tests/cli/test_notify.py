@@ -128,7 +128,10 @@ def test_a_hook_that_fails_is_named_and_gets_what_it_missed(carousel, webhook):
     carousel("notify", "add", "run", "--only", "ends", "--url", webhook.url)
     carousel("notify", "remove", "gone")
     wait(lambda: drained(carousel) and "hook" not in "".join(carousel.client.status().alarms))
-    assert sorted(notice["text"][-3:] for notice in webhook.taken) == ["run", "web"]
+    assert sorted(notice["text"].partition(" [")[0][-3:] for notice in webhook.taken) == [
+        "run",
+        "web",
+    ]
     for name in hooks:
         carousel("notify", "remove", name)
 

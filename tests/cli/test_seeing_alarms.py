@@ -28,7 +28,9 @@ def test_unknown_ends_and_a_lost_tape_service_are_told(tmp_path):
             time.sleep(1)
         assert "ALARM: the tape service is not connected" in carousel("status")
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(scrape) as reply:
-            assert b'carousel_alarm{kind="tape_down",subject=""} 1' in reply.read()
+            assert (
+                b'carousel_alarm{kind="tape_down",severity="critical",subject=""} 1' in reply.read()
+            )
         local.start("tape")
         while carousel.json("status")["alarms"]:
             time.sleep(0.1)

@@ -193,7 +193,8 @@ async def test_a_hook_hears_of_the_end_of_a_campaign_that_is_on_no_page(crowd):
     await client.command(c.SetHook(name="h", program=["sh", "-c", script], on=["ends"]))
     await client.command(c.ChangeCampaign(campaign="c01", verb="cancel"))
     await until(lambda: told.exists() and told.read_text())
-    assert told.read_text() == "c01 is cancelled: 0 of 7 tasks committed\n"
+    label = client.site.cluster.label
+    assert told.read_text() == f"c01 is cancelled: 0 of 7 tasks committed [cluster {label}]\n"
 
 
 def test_alarms_past_the_limit_of_their_kind_are_counted(monkeypatch):

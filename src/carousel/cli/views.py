@@ -282,7 +282,8 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
 
 
 def why(now: CampaignStatus) -> str:
-    text = "\n  ".join([f"{now.name}: {now.why.message}", *now.why.commands])
+    undoing = [f"Once {it.who} agrees: {it.undo}" for it in now.why.stops if it.reason and it.undo]
+    text = "\n  ".join([f"{now.name}: {now.why.message}", *now.why.commands, *undoing])
     return text if now.no_forecast in ("", now.why.message) else f"{text}\n{_no_forecast(now)}"
 
 
