@@ -253,3 +253,5 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [review-of-tests-with-the-steering](review-of-tests-with-the-steering.md) | Review of the tests that changed with the steering |
 | [second-reading-of-the-data-path](second-reading-of-the-data-path.md) | A second reading of the data path |
 | [sweeps-in-batches](sweeps-in-batches.md) | Sweeps in batches |
+| [operating-at-night](operating-at-night.md) | Alarms, stops and capacity for an operator who has not read the manual |
+| [sign-in](sign-in.md) | Signing in at the site's issuer |
