@@ -1,32 +1,28 @@
 """The calls of the client. Arrow is imported only by those that need it, since that is slow."""
 
 import asyncio
-import io
 import logging
-import tempfile
 from collections.abc import (
-    AsyncIterator,
     Callable,
     Coroutine,
     Iterable,
-    Iterator,
     Sequence,
 )
-from contextlib import AsyncExitStack, asynccontextmanager, nullcontext, suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from operator import itemgetter
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn, Self, TypeVar
 from urllib.parse import quote, urlencode
 
-import aiohttp
 import msgspec
 
 from carousel import files, waits
-from carousel.client import answers, listing, reasons, sending, tokens
+from carousel.client import answers, listing, sending, tokens
 from carousel.client.forks import uses_polars
 from carousel.client.reach import Reach
-from carousel.client.transport import Transport, copies
+from carousel.client.requests import Requests
+from carousel.client.transport import Transport
 from carousel.client.waiting import Wait
 from carousel.config import Site
 from carousel.errors import (
@@ -40,7 +36,7 @@ from carousel.errors import (
     Unavailable,
 )
 from carousel.net import security
-from carousel.protocol import api, attachments, destination
+from carousel.protocol import api, destination
 from carousel.protocol.commands import (
     Amend,
     AnyCommand,
@@ -49,13 +45,11 @@ from carousel.protocol.commands import (
     IssueToken,
     Outcome,
     PersonRole,
-    Sent,
 )
 from carousel.protocol.delivery import ManifestPage
 from carousel.protocol.operation import CAPACITY_PATH, REPORTS_PATH, Capacity, NodeReport
 from carousel.protocol.paths import DEFAULT_PATH
 from carousel.protocol.people import (
-    CALL_HEADER,
     Decision,
     Group,
     HookStatus,
@@ -89,7 +83,7 @@ NO_CAMPAIGNS = CampaignQuery(limit=0)
 NAMES_PER_REQUEST = 100  # so that its URL stays short
 
 
-class AsyncClient:
+class AsyncClient(Requests):
     """Create it inside the event loop. Errors are the classes of `carousel.errors`.
 
     It uses the folder's named token, or else the operator's, or else the viewer's. A node's
@@ -514,11 +508,6 @@ class AsyncClient:
         body = api.Submission(spec=spec, skip_unknown=skip_unknown)
         return await self._with_selections([(body, selection)], "/v1/plan", kind, itemgetter(0))
 
-    async def upload(self, table: "pa.Table") -> str:
-        """For `submit_upload`. The id holds for an hour, or until another coordinator leads."""
-        async with _as_parquet(table) as path:
-            return await self._transport.with_leader(lambda url: self._send(url, path))
-
     async def submit_upload(self, submission: api.Submission) -> api.Submitted:
         return await self._post("/v1/campaigns", api.Submitted, submission)
 
@@ -668,12 +657,6 @@ class AsyncClient:
                 links.link, layout, books, places, detail.manifests, roots
             )
 
-    async def _get(self, path: str, kind: type[T], **query: str) -> T:
-        transport = self._transport
-        return await transport.with_leader(
-            lambda url: transport.json("GET", url + path, kind, params=query)
-        )
-
     async def _explained(self, call: Coroutine[Any, Any, T]) -> T:
         """An answer can wait for a storage node, and an alarm then says which and for how long."""
 
@@ -686,92 +669,6 @@ class AsyncClient:
                         log.warning("Still waiting. The cluster's alarms: %s", "; ".join(alarms))
 
         return await waits.first(call, explain())
-
-    async def _post(self, path: str, kind: type[T], body: object) -> T:
-        call, transport = copies(), self._transport
-        return await transport.with_leader(lambda url: self._post_to(url + path, kind, body, call))
-
-    async def _post_to(self, url: str, kind: type[T], body: object, call: Iterator[str]) -> T:
-        data = aiohttp.BytesPayload(msgspec.json.encode(body), content_type="application/json")
-        headers = reasons.headers() | {CALL_HEADER: next(call)}
-        return await self._transport.json("POST", url, kind, data=data, headers=headers)
-
-    async def _send_attachment(self, attachment: bytes) -> Sent:
-        transport = self._transport
-        return await transport.with_leader(
-            lambda url: transport.json(
-                "POST", url + attachments.PATH, Sent, data=io.BytesIO(attachment)
-            )
-        )
-
-    async def _send(self, url: str, path: Path) -> str:
-        with path.open("rb") as file:
-            return (
-                await self._transport.json("POST", f"{url}/v1/uploads", api.Upload, data=file)
-            ).id
-
-    async def _with_selections(
-        self,
-        submissions: "list[tuple[api.Submission, pa.Table]]",
-        path: str,
-        kind: type[T],
-        body: Callable[[list[api.Submission]], Any],
-    ) -> T:
-        """A small selection goes inside the request, and a large one before it."""
-        from carousel.client.submission import enclosed
-
-        parts = [(enclosed(each, table), table) for each, table in submissions]
-
-        def naming(uploads: list[str]) -> Any:
-            ids, replace = iter(uploads), msgspec.structs.replace
-            return body([x if x.table else replace(x, upload=next(ids)) for x, _ in parts])
-
-        large = [table for each, table in parts if not each.table]
-        return await self._with_uploads(large, path, kind, naming)
-
-    async def _with_upload(
-        self, table: "pa.Table", path: str, kind: type[T], body: Callable[[str], Any]
-    ) -> T:
-        return await self._with_uploads([table], path, kind, lambda ids: body(ids[0]))
-
-    async def _with_uploads(
-        self, tables: "list[pa.Table]", path: str, kind: type[T], body: Callable[[list[str]], Any]
-    ) -> T:
-        """An upload stays with one leader, so a failover repeats both steps."""
-        call = copies()
-        async with AsyncExitStack() as stack:
-            parquets = [await stack.enter_async_context(_as_parquet(table)) for table in tables]
-
-            async def attempt(url: str) -> T:
-                uploads = [await self._send(url, parquet) for parquet in parquets]
-                try:
-                    return await self._post_to(url + path, kind, body(uploads), call)
-                except NotFound as error:
-                    if str(error) == api.UPLOAD_GONE:
-                        raise Unavailable(str(error)) from None
-                    raise
-
-            return await self._transport.with_leader(attempt)
-
-    @asynccontextmanager
-    async def _downloaded(self, path: str) -> AsyncIterator[Path]:
-        with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
-            target = Path(folder) / "table.parquet"
-
-            async def save(response: aiohttp.ClientResponse) -> None:
-                with files.replacing(target) as file:
-                    async for chunk in response.content.iter_any():
-                        file.write(chunk)
-
-            transport = self._transport
-            await transport.with_leader(lambda url: transport.request("GET", url + path, save))
-            yield target
-
-    async def _table(self, path: str) -> "pa.Table":
-        import pyarrow.parquet as pq
-
-        async with self._downloaded(path) as parquet:
-            return await asyncio.to_thread(lambda: pq.ParquetFile(parquet).read())
 
 
 def _as_path(value: T | str) -> T | Path:
@@ -795,18 +692,6 @@ def _inventory_path(query: api.InventoryQuery | None) -> str:
 
 def _manifest_path(name: str, inputs: bool, part: api.ManifestPart = "all") -> str:
     return f"{_campaign_path(name)}/manifest?inputs={inputs:d}&part={part}"
-
-
-@asynccontextmanager
-async def _as_parquet(table: "pa.Table") -> AsyncIterator[Path]:
-    import pyarrow.parquet as pq
-
-    if table.num_rows > api.MAX_ROWS:
-        raise TooLarge(f"{table.num_rows:,} rows are past the limit of {api.MAX_ROWS:,} at a time")
-    with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
-        path = Path(folder) / "upload.parquet"
-        await asyncio.to_thread(pq.write_table, table, path, compression="zstd")
-        yield path
 
 
 class _NodeClient(AsyncClient):
