@@ -6,11 +6,15 @@ import pytest
 
 from carousel.core.buffer.store import Copy
 from carousel.core.portions import Portions
+from carousel.core.recall.steering import steering
+from carousel.core.recall.steering.books import Books
 from carousel.core.tasks import dispatch
 from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.commands import Limit
 from carousel.protocol.storage import Delete, StagedPage
 from tests.support.node_faults import bring_back, staged
 from tests.support.scheduler import Site, each, groups, tidy
+from tests.support.tight_sites import roll_back
 
 FILES, PORTIONS = 300, Portions(files=20, deletes=6, ready=8)
 
@@ -29,9 +33,9 @@ def most_in_a_step(site, monkeypatch, kind, name, count=lambda *_: 1):
     """Return a function that says how much any one step has done in calls of this method."""
     counts, step, method = [0], site._step, getattr(kind, name)
 
-    def counted(*arguments):
+    def counted(*arguments, **keys):
         counts[-1] += count(*arguments)
-        return method(*arguments)
+        return method(*arguments, **keys)
 
     def counted_step():
         counts.append(0)
@@ -156,3 +160,32 @@ def test_ready_tasks_that_have_lost_their_inputs_are_not_all_dropped_in_one_step
     site.nodes.storage["s1"].kill(site.now)
     site.wait(5)
     assert not site.engine.scheduler.queues.all[0].ready_tasks() and taken() <= 12
+
+
+@pytest.mark.parametrize("stride", [1, 2], ids=["whole tasks", "half tasks"])
+def test_tasks_that_come_due_together_are_counted_over_several_steps(monkeypatch, stride):
+    site = Site(tidy(FILES), shares=[10 * FILES] * 3, pools={"grid": (1, 1)}, portions=PORTIONS)
+    site.command(Limit(drives=0))
+    site.submit("pairs", groups(range(FILES), 2), seconds=20_000)
+    opened = most_in_a_step(site, monkeypatch, Books, "open")
+    pinned = most_in_a_step(site, monkeypatch, Books, "_add_pin")
+    roll_back(site, range(0, FILES, stride))
+    site.wait(10)
+    books = site.engine.scheduler.steering.books
+    (need,) = books.linked
+    assert opened() <= 12 and pinned() <= 2 * PORTIONS.files
+    assert need.open_tasks + len(need.pins) == FILES // 2 and bool(need.pins) == (stride == 2)
+
+
+def test_a_new_leader_opens_half_read_tasks_over_several_steps(monkeypatch):
+    monkeypatch.setattr(steering, "RESUMED_PER_STEP", 10)
+    site = Site(tidy(FILES), shares=[10 * FILES] * 3, pools={"grid": (1, 1)}, portions=PORTIONS)
+    site.command(Limit(drives=0))
+    site.submit("pairs", groups(range(FILES), 2), seconds=20_000)
+    roll_back(site, range(0, FILES, 2))
+    site.wait(10)
+    opened = most_in_a_step(site, monkeypatch, Books, "open")
+    site.fail_over()
+    site.wait(100)
+    (need,) = site.engine.scheduler.steering.books.linked
+    assert opened() <= 12 and need.open_tasks == FILES // 2

@@ -46,3 +46,15 @@ def test_a_request_waits_for_no_job_beside_a_large_campaign_with_several_inputs_
     assert site.submit("wide", WIDE).message == "wide is accepted, with 2 tasks"
     assert site.submit("plain", [[5], [3_000]]).message == "plain is accepted, with 2 tasks"
     assert site.now == began
+
+
+def test_a_rush_of_requests_needs_no_plan_while_there_is_room_to_promise():
+    site = Site(tidy(FILES, PER_CARTRIDGE), (10 * BUFFER,), planning_s=1_000)
+    site.wait(2_000)
+    site.command(Limit(drives=0))
+    asked_at = site.now
+    for number in range(130):
+        site.submit(f"w{number}", [[number, number + PER_CARTRIDGE]])
+    assert site.now < asked_at + site.planning_s and not site.engine.scheduler.queues.seats
+    site.command(Limit(lift=True))
+    site.finish()

@@ -16,8 +16,14 @@ from carousel.core.plan.parts import parts
 from carousel.core.plan.proof import Proof, Prover, least_buffer_bytes, shortfall
 from carousel.core.plan.repeats import repeated
 from carousel.core.plan.unheard import with_sure_first
+from carousel.core.seats import Seats
 from carousel.errors import CarouselError, TooLarge
 from carousel.units import size
+
+MAX_REFUSED = 8  # requests that one plan finds not to fit, before it leaves their like out untried
+REQUEST = 1 / 8  # of the buffer: a campaign that reads more is always tried
+
+_Trial = tuple[Proof | None, int | None]
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,11 +77,9 @@ def propose(
     joiners = waiting if plan else []
     left_out = {} if plan else {want.campaign: need_bytes for want in waiting}
     if not plan and len(waiting) > 1:
-        for want in waiting:
-            larger, left_out[want.campaign] = _trial(including([*joiners, want]), prove)
-            if larger:
-                plan, joiners = larger, [*joiners, want]
-                del left_out[want.campaign]
+        plan, joiners, left_out = _let_some_in(
+            demand, waiting, lambda wants: _trial(including(wants), prove)
+        )
     plan, sure_turns = plan or prove(demand), 0
     if not (plan.certified or joiners) and sum(full_shares) > sum(demand.shares):
         plan = prove(replace(demand, shares=full_shares, leaving=np.r_[demand.leaving, aside]))
@@ -89,7 +93,7 @@ def propose(
     return Proposal(
         plan,
         [want.campaign for want in joiners],
-        frozenset(left_out),
+        frozenset({want.campaign for want in waiting} - {want.campaign for want in joiners}),
         {campaign: need for campaign, need in left_out.items() if need is not None},
         drain or None in left_out.values(),
         {
@@ -100,6 +104,44 @@ def propose(
         _apart(including(waiting)),
         sure_turns,
     )
+
+
+def _let_some_in(
+    demand: Demand, waiting: list[Want], trial: Callable[[list[Want]], _Trial]
+) -> tuple[Proof | None, list[Want], dict[int, int | None]]:
+    """Take the waiting campaigns in order, each if it fits. Return the plan, the campaigns that it
+    includes, and what each of the others that was tried would need.
+
+    A trial costs a whole proof. So ever more are tried together while they fit, and once a few
+    requests have not fitted, only much smaller requests are tried.
+    """
+    plan, joiners, left_out = None, list[Want](), dict[int, int | None]()
+    refused, rest, count = list[tuple[int, int]](), waiting, 1
+    sizes = {want.campaign: _request_bytes(demand, want) for want in waiting}
+    while rest:
+        larger, need_bytes = trial(joiners + rest[:count])
+        if larger:
+            plan, joiners, rest, count = larger, joiners + rest[:count], rest[count:], 2 * count
+        elif min(count, len(rest)) > 1:
+            count = 1
+        else:
+            left_out[rest[0].campaign], rest, its = need_bytes, rest[1:], sizes[rest[0].campaign]
+            refused += [its] if its else []
+            if len(refused) >= MAX_REFUSED:
+                least = np.min(refused, axis=0)
+                rest = [it for it in rest if (2 * np.array(sizes[it.campaign] or -1) < least).any()]
+    return plan, joiners, left_out
+
+
+def _request_bytes(demand: Demand, want: Want) -> tuple[int, int] | None:
+    """Return what a small campaign has yet to read: in all, and for its largest task."""
+    if len(inputs := want.tasks.inputs) > Seats().request_inputs:
+        return None
+    sizes = demand.size[inputs] * repeated(want.open, np.diff(want.tasks.offsets))
+    if sizes.sum() > REQUEST * sum(demand.shares):
+        return None
+    sizes *= ~np.isin(inputs, demand.on_disk, kind="table")
+    return int(sizes.sum()), int(np.add.reduceat(sizes, want.tasks.offsets[:-1]).max())
 
 
 def _apart(demand: Demand) -> frozenset[int]:
@@ -142,7 +184,7 @@ def in_the_way(
     return gone
 
 
-def _trial(demand: Demand, prove: Prover) -> tuple[Proof | None, int | None]:
+def _trial(demand: Demand, prove: Prover) -> _Trial:
     """A plan that lets all in. Failing that, the room that they need, unless a drain would do."""
     demand = replace(demand, past=[])
     empty = demand.emptied()

@@ -4,7 +4,7 @@ A task with one input is open while its file is in the buffer, so only linked ca
 Nothing here is durable, or enters the proof: `recount` finds marks and pins from the buffer.
 """
 
-from collections import Counter, defaultdict, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 
 import numpy as np
@@ -14,7 +14,7 @@ from carousel.core.buffer.store import NO_FILES, Copy
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import LAST_CLAIMING
 from carousel.core.context import Context
-from carousel.core.plan.demand import Ints, distinct
+from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.media import Media
 from carousel.core.recall.steering.needs import OPEN, OUT, WAITING, Need, Party
@@ -23,6 +23,7 @@ from carousel.core.tasks.queues import TaskQueues
 HUB_READERS, HUB = 16, 1 / 16  # a hub has so many unopened readers, with so much of the cap
 MANY_READERS = 2**10  # a file with more is never gone through together with its readers' inputs
 FEW_READERS, MAX_OWNERS = 16, 48  # in a batch: one campaign's readers of a file; campaigns
+MAX_COUNTED = 2**13  # pairs of a file and a task, for one campaign's recount in one step
 MAX_OWED_AGAIN = 2**14  # lost inputs of open tasks. If more are lost at once, their tasks close
 
 
@@ -61,6 +62,9 @@ class Books:
         self.unready_bytes = 0.0
         self.wants_a_drive: Callable[[Need, int], None] = lambda need, cartridge: None
         self.unsure: list[Need] = []  # linked campaigns that wait for a `recount`
+        self.counting: dict[Need, Ints] = {}  # the files that a `recount` has yet to go through
+        self._count_again: set[Need] = set()  # once that is over
+        self._portion = min(self._buffer.portions.files, MAX_COUNTED)
         self._claimants: dict[int, Claimants] = {}
 
     @property
@@ -176,7 +180,7 @@ class Books:
 
     def add_stops_for(self, need: Need, files: Ints) -> None:
         """Likewise for these files, which the index may have in either of two libraries."""
-        self.add_stops(need, np.union1d(*self._media.copies(files)).tolist())
+        self.add_stops(need, np.union1d(*map(distinct, self._media.copies(files))).tolist())
 
     def drop_stops(self, need: Need) -> None:
         for cartridge in need.stops:
@@ -260,7 +264,8 @@ class Books:
             readers = claimants.tasks
             for need, tasks in claimants.wide:
                 if len(tasks) > max(len(need.pins), MANY_READERS):
-                    tasks = distinct(_marked(need, self.booked_inputs(need)[1], WAITING))
+                    pinning = self.booked_inputs(need, only_pins=True)[1]
+                    tasks = distinct(_marked(need, pinning, WAITING))
                 readers = readers + [(need, task) for task in self._all_booked(need, tasks)]
             for need, task in readers:
                 inputs = need.queue.campaign.inputs(task)
@@ -268,11 +273,21 @@ class Books:
                     self.open(need, task, sponsor)
 
     def _all_booked(self, need: Need, tasks: Ints) -> list[int]:
+        return list(tasks[self._all_inputs(need, tasks, self._are_booked)].tolist())
+
+    def _all_inputs(self, need: Need, tasks: Ints, test: Callable[[Ints], Flags]) -> Flags:
+        """Return for each task whether all its inputs pass the test."""
         batch = need.queue.campaign.tasks
         counts = batch.offsets[tasks + 1] - batch.offsets[tasks]
-        inputs = batch.inputs_of(tasks)
-        booked = self._buffer.counted[inputs] | np.isin(inputs, self._debt_files())
-        return list(tasks[np.logical_and.reduceat(booked, np.cumsum(counts) - counts)].tolist())
+        return np.logical_and.reduceat(test(batch.inputs_of(tasks)), np.cumsum(counts) - counts)
+
+    def _are_booked(self, files: Ints) -> Flags:
+        booked, owed = self._buffer.counted[files], self.owed_on
+        if len(files) < len(owed):
+            booked |= np.fromiter(map(owed.__contains__, files.tolist()), np.bool_, len(files))
+        elif owed:
+            booked |= np.isin(files, self._debt_files())
+        return booked
 
     def _debt_files(self) -> Ints:
         return np.fromiter(self.owed_on, np.int32, len(self.owed_on))
@@ -385,7 +400,11 @@ class Books:
         files = distinct(files[(files >= 0) & (files < len(self._files))])
         files, unsure = files[~self._buffer.counted[files]], list[Need]()
         is_few, readers = len(files) <= MAX_OWED_AGAIN, self._queues.readers
-        for file in files.tolist() if self.pins or self.loans else ():
+        noted = files
+        if len(self.pins) + len(self.loans) < len(files):
+            noted = np.intersect1d(files, np.fromiter((*self.pins, *self.loans), np.int32))
+            self._claimants.clear()
+        for file in noted.tolist():
             if file not in self.owed_on:
                 self._unbook(file)
         for campaign, its, tasks in readers.of(files) if readers else ():
@@ -443,6 +462,8 @@ class Books:
         need.is_live = False
         del self.needs[need.queue.id]
         self.linked.pop(need, None)
+        self.counting.pop(need, None)
+        self._count_again.discard(need)
         self.drop_stops(need)
         for file in list(need.pins):
             self._drop_pin(need, file)
@@ -455,57 +476,100 @@ class Books:
         self._claimants.clear()
 
     def recount(self, need: Need) -> None:
-        """Bring a linked campaign's marks and pins into line with its tasks and the buffer."""
+        """Bring a linked campaign's marks and pins into line with its tasks and the buffer.
+
+        Marks are set at once. If very many files are booked, `count_on` goes through the rest.
+        """
         campaign, need.linked, self.linked[need] = need.queue.campaign, True, None
         need.marks = marks = extended(need.marks, campaign.tasks.count)
         need.mark_at = marks.data
         np.maximum(marks, WAITING, out=marks)
         marks *= campaign.state == 0
+        need.open_tasks = int(np.count_nonzero(marks == OPEN))
         self._claimants.clear()
-        files, tasks = self.booked_inputs(need)
-        waits = marks[tasks] == WAITING
-        pins, counts = np.unique(files[waits], return_counts=True)
+        if len(inputs := campaign.tasks.inputs) <= self._portion:
+            self._count(need, *self._listed(need), list(need.pins))
+        elif need in self.counting:  # a count that began anew each time might never end
+            self._count_again.add(need)
+        else:
+            files = inputs if len(inputs) < len(self._buffer.by_file) else self._booked_files()
+            self.counting[need] = np.r_[files, np.fromiter(need.pins, np.int32, len(need.pins))]
+            self._count_portion(need)
+
+    def count_on(self) -> None:
+        """Go on with one recount."""
+        if self.counting:
+            self._count_portion(next(iter(self.counting)))
+
+    def _count_portion(self, need: Need) -> None:
+        left, readers = self.counting.pop(need), self._queues.readers
+        files = left[: self._portion]
+        if readers:
+            counts = readers.counts(files)
+            pairs = np.where(counts > MANY_READERS, 1, counts).cumsum()
+            files = files[: max(int(pairs.searchsorted(self._portion, "right")), 1)]
+        left, files = left[len(files) :], distinct(files)
+        booked = files[self._are_booked(files)]
+        self._count(need, *self._readers_in(need, booked), files.tolist(), booked)
+        if len(left):
+            self.counting[need] = left
+        elif need in self._count_again:
+            self._count_again.remove(need)
+            self.unsure.append(need)
+        if self.counting or self.unsure:
+            self._context.wake(self._context.now)
+
+    def _count(
+        self, need: Need, files: Ints, tasks: Ints, checked: list[int], booked: Ints = NO_FILES
+    ) -> None:
+        """Set the pins among the `checked` files from these pairs of a booked file and a task, and
+        from the much-read files among `booked`. Open the tasks whose inputs all have room.
+        """
+        marks, readers = need.marks, self._queues.readers
+        waiting = distinct(_marked(need, tasks, WAITING))
+        is_staged = self._all_inputs(need, waiting, self._buffer.counted.__getitem__)
+        marks[waiting[is_staged]] = OPEN  # they owe nothing, so they need no more than the mark
+        need.open_tasks += int(np.count_nonzero(is_staged))
+        pins, counts = np.unique(files[need.marks_of(tasks) == WAITING], return_counts=True)
         new = dict(zip(pins.tolist(), counts.tolist(), strict=True))
-        new |= self._much_read_pins(need)
-        for file in need.pins.keys() - new.keys():
+        if readers and len(booked):
+            for file in booked[readers.counts(booked) > MANY_READERS].tolist():
+                views = (its for number, its in readers.views(file) if number == need.queue.id)
+                if count := sum([len(_marked(need, its, WAITING)) for its in views]):
+                    new[file] = count
+        for file in [file for file in checked if file in need.pins and file not in new]:
             self._drop_pin(need, file)
         for file, count in new.items():
             if file in need.pins:
                 need.pins[file] = count
             else:
                 self._add_pin(need, file, count)
-        need.open_tasks = int(np.count_nonzero(marks == OPEN))
-        for task in self._all_booked(need, distinct(tasks[waits])):
+        self._claimants.clear()
+        for task in self._all_booked(need, waiting[~is_staged]):
             self.open(need, task, need)
 
-    def _is_short(self, need: Need) -> bool:
-        """Return whether the campaign's list is quicker to go through than the buffer."""
-        inputs = need.queue.campaign.tasks.inputs
-        return len(inputs) <= 4 * len(self._buffer.by_file) + len(self.owed_on) + MANY_READERS
+    def _booked_files(self) -> Ints:
+        return np.concatenate([self._buffer.files(), self._debt_files()])
 
-    def _much_read_pins(self, need: Need) -> dict[int, int]:
-        """Return the unopened readers of each pin that `booked_inputs` leaves out."""
-        readers, found = self._queues.readers, Counter[int]()
-        if readers and not self._is_short(need):
-            files = np.r_[self._buffer.files(), self._debt_files()]
-            for file in files[readers.counts(files) > MANY_READERS].tolist():
-                for campaign, tasks in readers.views(file):
-                    if campaign == need.queue.id:
-                        found[file] += len(_marked(need, tasks, WAITING))
-        return +found
-
-    def booked_inputs(self, need: Need) -> tuple[Ints, Ints]:
+    def booked_inputs(self, need: Need, *, only_pins: bool = False) -> tuple[Ints, Ints]:
         """Return each booked file that the campaign lists, once for each task, and those tasks.
 
-        From a long list, the files that have very many readers are left out.
+        From a long list, the files that have very many readers are left out. So are, with
+        `only_pins`, those that no unopened task reads.
         """
-        batch, readers = need.queue.campaign.tasks, self._queues.readers
-        if self._is_short(need):
-            booked = self._buffer.counted[batch.inputs]
-            if self.owed_on:
-                booked |= np.isin(batch.inputs, self._debt_files())
-            return batch.inputs[booked], batch.tasks_at(booked)
-        files = np.r_[self._buffer.files(), self._debt_files()]
+        count = len(need.pins) if only_pins else len(self._buffer.by_file) + len(self.owed_on)
+        if len(need.queue.campaign.tasks.inputs) <= 4 * count + MANY_READERS:
+            return self._listed(need)
+        files = np.fromiter(need.pins, np.int32, count) if only_pins else self._booked_files()
+        return self._readers_in(need, files)
+
+    def _listed(self, need: Need) -> tuple[Ints, Ints]:
+        batch = need.queue.campaign.tasks
+        booked = self._are_booked(batch.inputs)
+        return batch.inputs[booked], batch.tasks_at(booked)
+
+    def _readers_in(self, need: Need, files: Ints) -> tuple[Ints, Ints]:
+        readers = self._queues.readers
         files = files[readers.counts(files) <= MANY_READERS] if readers else files
         found = (it[1:] for it in (readers.of(files) if readers else ()) if it[0] == need.queue.id)
         return next(found, (NO_FILES, NO_FILES))

@@ -40,7 +40,7 @@ class Roster:
 
     @property
     def busy(self) -> bool:
-        return bool(self._changed or self._unindexed or self._indexing)
+        return bool(self._changed or self._unindexed or self._indexing or self._books.counting)
 
     def changed(self, queue: TaskQueue) -> None:
         """The campaign's phase, settings or owner, or its tasks' states, are not as they were."""
@@ -69,6 +69,7 @@ class Roster:
             self._classify(need, is_request=True)
 
     def advance(self) -> None:
+        self._books.count_on()
         changed, self._changed = self._changed, {}
         for queue in changed:
             if not (queue.live and (queue.open_tasks or queue.held)):

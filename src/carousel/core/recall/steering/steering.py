@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import partial
 from itertools import islice
+from operator import attrgetter
 
 import numpy as np
 
@@ -45,7 +46,7 @@ WOKEN = 4  # campaigns without a turn that are tried again when room has come
 DRIFT = 1 / 64  # of the cap: steps are weighed again when so much has been read or committed
 JOINED_PER_S = 2**18  # the bytes on disk of a drain's files stand a second for so many files
 MAX_LISTED = 2**12  # inputs: the cartridges that a longer list has left are taken from its stops
-MAX_RESUMED = 2**14  # half-read tasks that a new leader opens again at once
+MAX_RESUMED, RESUMED_PER_STEP = 2**14, 2**9  # of a campaign's half-read tasks, by a new leader
 
 
 class Steering(Guarded):
@@ -90,7 +91,7 @@ class Steering(Guarded):
         self._resting: set[int] = set()  # the cartridges that rested then
         self._is_stirred = True  # something that limits the visits has changed
         self._knows_backlogs = False  # a new leader has found the tasks that are ready
-        self._is_resumed = False  # an earlier leader's half-read tasks are open again
+        self._half_read: Iterator[tuple[Need, int]] | None = None  # an earlier leader's, to open
         self._rescued: object = None  # how things stood when the way out was last sought
         self._wants_a_plan = False
         self.awaits_line: Callable[[], bool] = lambda: False
@@ -374,7 +375,10 @@ class Steering(Guarded):
             if self._epoch != self.room.epoch:
                 self._epoch = self.room.epoch
                 self.slots.share()
-            self._resume_half_read()
+            if self._resume_half_read():
+                self._is_stirred = True
+                self._context.wake(now)
+                return
             if is_tick:
                 self._tick()
             for need in scouts:
@@ -445,24 +449,31 @@ class Steering(Guarded):
                 books.unsure += books.drop_debts([f for its in need.owed.values() for f in its])
         self._recount()
 
-    def _resume_half_read(self) -> None:
-        """Open again the tasks of which an earlier leader has read half or more."""
-        if self._is_resumed or self.roster.busy or not self._knows_backlogs:
-            return
-        self._is_resumed, size = True, self._files.size
-        for need in list(self.books.linked):
-            files, tasks = self.books.booked_inputs(need)
+    def _resume_half_read(self) -> bool:
+        """Open some tasks that an earlier leader has half read. Return whether more are left."""
+        if self._half_read is None and self._knows_backlogs and not self.roster.busy:
+            self._half_read = self._find_half_read()
+        tried = 0
+        for need, task in islice(self._half_read or (), RESUMED_PER_STEP):
+            tried += 1
+            if need.is_live and need.mark_at[task] == WAITING:
+                self.room.try_open(need, task, need, Welcome(), frees=True)
+        return tried == RESUMED_PER_STEP
+
+    def _find_half_read(self) -> Iterator[tuple[Need, int]]:
+        size = self._files.size
+        for need in filter(attrgetter("pins"), list(self.books.linked)):
+            files, tasks = self.books.booked_inputs(need, only_pins=True)
             files, tasks = files[waits := need.marks[tasks] == WAITING], tasks[waits]
             begun, batch = distinct(tasks), need.queue.campaign.tasks
             parts = size[files] / self._files.claims[files].clip(1)
             read = np.bincount(begun.searchsorted(tasks), parts, len(begun))
-            inputs, counts = batch.inputs_of(begun), np.diff(batch.offsets)[begun]
+            inputs, counts = batch.inputs_of(begun), batch.offsets[begun + 1] - batch.offsets[begun]
             whole = size[inputs] / self._files.claims[inputs].clip(1)
             whole = np.bincount(np.arange(len(begun)).repeat(counts), whole, len(begun)) + 1
             order = np.argsort(-read / whole)[:MAX_RESUMED]
             for task in begun[order[4 * read[order] >= whole[order]]].tolist():
-                if need.mark_at[task] == WAITING:
-                    self.room.try_open(need, task, need, Welcome(), frees=True)
+                yield need, task
 
     def _tick(self) -> None:
         room, scale = self.room, self.scale

@@ -1,0 +1,41 @@
+"""A trial costs a whole proof, so a plan makes few trials however many requests wait."""
+
+from dataclasses import replace
+
+import numpy as np
+
+from carousel.core.plan import proposals
+from tests.support.scheduler import groups, tidy
+from tests.support.tight_sites import COLUMNS, ROWS, demand
+
+PAIRS = [[pair] for pair in groups(range(100, 360), 2)]
+
+
+def propose(monkeypatch, running, waiting, buffer_files):
+    """Return the proposal, and the number of its trials. The waiting campaigns count from 1."""
+    whole, trials, trial = (
+        demand(tidy(400), [running, *waiting], [buffer_files]),
+        [],
+        proposals._trial,
+    )
+    monkeypatch.setattr(proposals, "_trial", lambda *all: trials.append(1) or trial(*all))
+    first, nothing = replace(whole, wants=whole.wants[:1]), np.zeros(0, np.int32)
+    return proposals.propose(first, whole.wants[1:], whole.shares, nothing), len(trials)
+
+
+def test_a_rush_of_requests_beside_a_misfit_is_let_in_with_few_trials(monkeypatch):
+    proposal, trials = propose(monkeypatch, ROWS, [*PAIRS[:60], COLUMNS, *PAIRS[60:]], 16)
+    assert proposal.left_out == {61} and len(proposal.joiners) == len(PAIRS)
+    assert proposal.plan.certified and trials <= 30
+
+
+def test_a_rush_of_requests_that_cannot_fit_is_left_out_with_few_trials(monkeypatch):
+    proposal, trials = propose(monkeypatch, [list(range(40))], PAIRS, 32)
+    assert len(proposal.left_out) == len(PAIRS) and trials <= 1 + proposals.MAX_REFUSED
+
+
+def test_a_much_smaller_request_and_a_large_campaign_are_still_tried(monkeypatch):
+    wide = [[list(range(100 + n, 108 + n))] for n in range(20)]
+    waiting = [*wide, PAIRS[-1], groups(range(300, 340), 2)]
+    proposal, _ = propose(monkeypatch, [list(range(80))], waiting, 70)
+    assert proposal.crowded_out.keys() == {*range(1, proposals.MAX_REFUSED + 1), 21, 22}
