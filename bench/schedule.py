@@ -25,6 +25,7 @@ from pathlib import Path
 from referee import Referee
 from shapes import SHAPES
 
+from carousel.locality import heap
 from carousel.sim import policies, scenario, world
 
 BENCH = Path(__file__).resolve().parent
@@ -101,6 +102,7 @@ def judge(args: argparse.Namespace, name: str, seed: int) -> dict:
     policy = policies.POLICIES.get(args.policy) or pkgutil.resolve_name(args.policy)
     folder = generate(name, seed, args)
     trace = Path(tempfile.mkdtemp(prefix=f"trace-{name}-{seed}-", dir=args.work))
+    heap.reuse_warm_blocks()  # as `carousel simulate` does
     began = time.process_time()
     run = world.simulate(scenario.load(folder), policy, trace, seed, args.tick, args.storage_nodes)
     cpu_s = time.process_time() - began
