@@ -41,6 +41,7 @@ from carousel.protocol.worker import Assign, Attempt, Input, Payload, Resources
 # queued. With fewer, one could wait on one worker while another had nothing to do.
 PREFETCH_BACKLOG = 1 / 8
 MAX_ASSIGNED_PER_STEP = 2_000
+NEWCOMERS = 16  # of a crowd: the latest campaigns, whose priority each step looks at
 MAX_MOVED_ASIDE = 64  # waiting attempts, in a round: each may have fetched its inputs in vain
 TURNS_PER_WORKER = 8  # among groups or owners: the parts in which its free slots are given out
 MAX_RUNS_EXAMINED = 4_096  # the oldest, in one look for stragglers
@@ -109,10 +110,14 @@ class Dispatcher:
         return self._allowance < before
 
     def _offer_to_crowd(self, pool: Pool, may_wait: bool) -> None:
-        """A newcomer to the crowd is first seen at the next line-up."""
+        """A newcomer to the crowd is first seen at the next line-up, unless it outranks all."""
         crowd, context = self._crowds[pool.name], self._context
         may_start = partial(self._may_start, pool)
-        if due := context.now >= crowd.due_at:
+        newest = islice(reversed(self._queues.waiting.values()), NEWCOMERS)
+        is_outranked = any(
+            crowd.is_outranked_by(it) and it.slots and may_start(it) for it in newest
+        )
+        if due := context.now >= crowd.due_at or is_outranked:
             queues = [queue for queue in self._startable(pool) if queue.slots]
             rank_requests(queues, self._queues.requests)
             due_at = context.now + LINE_UP_S * len(self._queues.waiting)
@@ -257,7 +262,7 @@ class Dispatcher:
             free = sum([worker.slots - worker.load for worker in pool.idle])
             if not free or any(
                 worker.suits(queue, self._context.now) and worker.has(queue.needs, worker.taken)
-                for queue in self._startable(pool)
+                for queue in filter(partial(self._may_start, pool), self._queues.waiting.values())
                 for worker in pool.idle
             ):
                 continue
@@ -273,11 +278,13 @@ class Dispatcher:
 
     def _make_way(self, pool: Pool) -> None:
         """Take back the attempts that would get the next slots ahead of a group that has none."""
-        startable, now = self._startable(pool), self._context.now
+        now = self._context.now
+        holding = {party for party, its in pool.holdings.items() if its.attempts}
         lacking = {
             queue.parties[0]: queue
-            for queue in startable
-            if queue.slots and not (queue.failing or pool.holdings[queue.parties[0]].attempts)
+            for queue in self._queues.waiting.values()
+            if queue.parties[0] not in holding and queue.slots and not queue.failing
+            if self._may_start(pool, queue)
         }
         in_the_way = (
             run

@@ -71,6 +71,10 @@ class Crowd:
     def __init__(self) -> None:
         self.due_at = -math.inf  # of the next line-up
         self._lines: list[deque[TaskQueue]] = []
+        self._top_priority = 0  # at the last line-up
+
+    def is_outranked_by(self, queue: TaskQueue) -> bool:
+        return queue.campaign.facts.priority > self._top_priority
 
     @property
     def depth(self) -> int:
@@ -83,6 +87,7 @@ class Crowd:
             group, owner = queue.parties
             groups.setdefault(group, {}).setdefault(owner, []).append(queue)
         self._lines = [deque(_in_turn(list(owners.values()))) for owners in groups.values()]
+        self._top_priority = max([queue.campaign.facts.priority for queue in queues], default=0)
         self.due_at = due_at
 
     def shortlist(self, may_start: Callable[[TaskQueue], bool]) -> list[TaskQueue]:

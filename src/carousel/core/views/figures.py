@@ -75,6 +75,7 @@ class Figures:
         self._order: Ints = np.zeros(0, np.int64)  # of the cartridges on the map
         self._totals: tuple[int, Ints] = (-1, np.zeros(0, np.int64))
         self._chart: tuple[float, dict[int, Campaign]] = (-np.inf, {})  # until when it stands
+        self._left: tuple[float, Ints] = (-np.inf, np.zeros(0, np.int64))  # likewise
         self._groups = GroupFigures(context, scheduler)
         self._wanted = WantedSlots(context, scheduler)
         self.stalls = Stalls(context, scheduler)
@@ -111,7 +112,7 @@ class Figures:
     def site(self, look: Look, campaigns: list[s.CampaignStatus]) -> s.Status:
         """Return the site's figures, with these rows and no alarms."""
         context, files = self._context, self._catalog.files
-        count, left = self._count, self._of.recall.bytes_left()
+        count, left = self._count, self._bytes_left()
         wanted = self._wanted.by_pool(count.by_campaign, count.staged_by_campaign)
         return s.Status(
             at=context.now,
@@ -128,6 +129,14 @@ class Figures:
             groups=self._groups.rows(count.by_campaign),
             settling=self._settling(),
         )
+
+    def _bytes_left(self) -> Ints:
+        """Return what is left to read on each cartridge. A crowd is gone through less often."""
+        now, cartridges = self._context.now, len(self._catalog.files.cartridge_names)
+        if now >= self._left[0] or len(self._left[1]) != cartridges:
+            until = now + len(self._of.queues.live) // CAMPAIGNS_PER_CHART_S
+            self._left = until, self._of.recall.bytes_left()
+        return self._left[1]
 
     def sample(self) -> s.Sample:
         of, count = self._of, self.count_buffer()

@@ -47,6 +47,7 @@ class Books:
         self._buffer, self._queues, self._media = parts
         self.needs: dict[int, Need] = {}  # by campaign
         self.linked: dict[Need, None] = {}
+        self.steps: dict[Need, None] = {}  # those that read another campaign's outputs too
         self.callers: dict[int, dict[Need, None]] = defaultdict(dict)  # who has a stop there
         self.debts: dict[int, dict[int, list[Need]]] = defaultdict(dict)  # cartridge: file: to whom
         self.owed_on: dict[int, int] = {}  # debt: its cartridge
@@ -462,6 +463,7 @@ class Books:
         need.is_live = False
         del self.needs[need.queue.id]
         self.linked.pop(need, None)
+        self.steps.pop(need, None)
         self.counting.pop(need, None)
         self._count_again.discard(need)
         self.drop_stops(need)

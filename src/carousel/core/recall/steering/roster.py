@@ -21,7 +21,7 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 
 INPUTS_PER_STEP = 2**16  # that are indexed on the loop. Longer lists are indexed beside it
-LIST_INPUTS = 64  # what a list costs beside its inputs
+LIST_INPUTS = 512  # what a list costs beside its inputs
 
 
 class Roster:
@@ -78,7 +78,10 @@ class Roster:
                 self._update(self._books.needs.get(queue.id) or self._add(queue))
         inputs, balance = 0, self._balance
         balance.advance()
-        for need in [need for need in self._unindexed if need not in self._indexing]:
+        due = [need for need in self._unindexed if need not in self._indexing]
+        if len(due) * LIST_INPUTS > INPUTS_PER_STEP:  # a new leader's crowd takes many steps
+            due.sort(key=lambda need: (need.is_request, -need.priority))
+        for need in due:
             if balance.busy and not need.is_request:
                 continue
             if inputs > INPUTS_PER_STEP:
@@ -95,6 +98,8 @@ class Roster:
         need = Need(queue, self._shares.party_of(queue), since, is_request=True)
         need.priority, self._books.needs[queue.id] = queue.campaign.facts.priority, need
         need.party.campaigns += 1
+        if queue.campaign.step:
+            self._books.steps[need] = None
         self._turns.levels[need.priority] += 1
         return need
 

@@ -43,6 +43,7 @@ from carousel.protocol.tape import Read, Timing
 from carousel.protocol.worker import Result
 
 WOKEN = 4  # campaigns without a turn that are tried again when room has come
+TICK_S_PER_CAMPAIGN = 5e-4  # a tick passes over all campaigns, so a crowd's ticks are spaced
 DRIFT = 1 / 64  # of the cap: steps are weighed again when so much has been read or committed
 JOINED_PER_S = 2**18  # the bytes on disk of a drain's files stand a second for so many files
 MAX_LISTED = 2**12  # inputs: the cartridges that a longer list has left are taken from its stops
@@ -477,7 +478,8 @@ class Steering(Guarded):
 
     def _tick(self) -> None:
         room, scale = self.room, self.scale
-        self._tick_at = self._context.now + scale.tick_s
+        crowd_s = TICK_S_PER_CAMPAIGN * len(self.books.needs)
+        self._tick_at = self._context.now + max(scale.tick_s, crowd_s)
         self._shares.tick()
         unread_bytes = 0.0
         for need in room.productions:
@@ -519,7 +521,7 @@ class Steering(Guarded):
         if not is_tick and abs(moved_bytes - self._weighed_bytes) < DRIFT * self.scale.cap_bytes:
             return
         self._weighed_bytes = moved_bytes
-        for need in [need for need in self.books.needs.values() if need.queue.campaign.step]:
+        for need in list(self.books.steps):
             queue, (files, tasks) = need.queue, self.books.booked_inputs(need)
             waits = (queue.campaign.state[tasks] | queue.place[tasks]) == 0
             waits &= self._buffer.servable[files] & ~np.isin(tasks, list(queue.runs))
