@@ -2,7 +2,7 @@
 
 import pytest
 
-from carousel.core.tasks import slot_shares
+from carousel.core.tasks import dispatch, slot_shares
 from carousel.protocol.commands import Amend, SetGroup, SetOwner, SettingsChange
 from tests.support.scheduler import Site, each, tidy
 
@@ -93,6 +93,16 @@ def test_a_crowd_gets_its_share_and_is_not_compared_in_every_step(monkeypatch):
     assert parts(site, "a", "b") == [0.5, 0.5]
     assert 0 < max(offered) <= slot_shares.SHORTLIST
     site.finish()
+
+
+def test_a_newcomer_that_outranks_a_crowd_does_not_wait_for_its_next_line_up(monkeypatch):
+    monkeypatch.setattr(dispatch, "LINE_UP_S", RUN_S)
+    site = Site(tidy(10), (1_000,), 1, {"grid": (1, 1)})
+    for number in range(2 * slot_shares.SHORTLIST):
+        site.offer(f"a{number}", each([0]), RUN_S)
+    site.wait(RUN_S)
+    site.submit("urgent", each([0]), RUN_S, priority=1)
+    site.until(lambda: "urgent" in site.ends, 5 * RUN_S)
 
 
 def test_max_running_holds_and_can_be_amended():
