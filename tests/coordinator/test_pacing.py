@@ -3,6 +3,7 @@
 import pytest
 
 from carousel.coordinator.pacing import (
+    LONGEST_GIVE_WAY_S,
     LONGEST_PERIOD_S,
     Pacer,
 )
@@ -39,3 +40,12 @@ def test_a_step_gives_way_to_an_append_but_not_for_long():
     assert not pacer.gives_way(now + LONGEST_PERIOD_S)
     pacer.appended()
     assert not pacer.gives_way(now)
+
+
+def test_after_a_long_step_the_next_gives_way_for_longer():
+    pacer = Pacer(0.0, lambda: 0.0)
+    for step_s, way_s in (0.05, 0.1), (1, LONGEST_GIVE_WAY_S), (0.001, 0.002):
+        pacer.stepping(0)
+        pacer.stepped(step_s)
+        pacer.appending(1)
+        assert pacer.gives_way(1 + 0.9 * way_s) and not pacer.gives_way(1 + 1.1 * way_s)

@@ -283,6 +283,7 @@ class Leader:
         self._outbox.carry_out(ready)
         if self._outbox.append_due:
             self._append_due.set()
+        self._pacer.stepped(self.now())
         self._left_undone = ready.wake_at <= self.now()
         if self._left_undone:
             self._step_soon(paced=False)

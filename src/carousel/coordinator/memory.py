@@ -17,8 +17,9 @@ from weakref import WeakSet
 import pyarrow as pa
 
 # Those objects form no cycles, so a search for cycles waits until this many more have been made
-# than freed. In a steady state only real garbage adds up to that.
-GC_THRESHOLDS = (2_000_000, 2**30, 2**30)
+# than freed. In a steady state only real garbage adds up to that. A search stops the loop for about
+# 0.4 s for each million new objects, so a crowd of campaigns must not gather for long.
+GC_THRESHOLDS = (250_000, 2**30, 2**30)
 FULL_GC_S, FIRST_GC_PAUSE_S = 3_600, 1
 
 COLLAPSE_S, LATEST_COLLAPSE_S = 2, 60

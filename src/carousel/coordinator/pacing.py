@@ -5,7 +5,8 @@ hundreds. A leader that stepped whenever it had news would fill its core at any 
 its loop is, the longer news gathers. A leader with time to spare does not wait at all.
 
 An append needs the loop about five times, and each time would wait behind one of those large steps.
-So they give way to it, but for one period at most, since a slow log must not stop dispatch.
+So they give way to it, but only for one period or twice the last step's time, since a slow log must
+not stop dispatch.
 """
 
 import time
@@ -15,6 +16,7 @@ from collections.abc import Callable
 IDLE_FRACTION, BUSY_FRACTION = 0.4, 0.6
 LONGEST_PERIOD_S = 0.04
 WINDOW_S = 0.25  # over which the share is measured
+LONGEST_GIVE_WAY_S = 0.25
 LATE_APPEND_S = 0.1
 
 
@@ -23,7 +25,7 @@ class Pacer:
         self._cpu_s = cpu_s
         self._window = now, cpu_s()  # when it began, and the loop's CPU time then
         self._period_s = 0.0
-        self._stepped_at = now
+        self._stepped_at, self._step_s = now, 0.0
         self._appending_since: float | None = None
 
     def appending(self, now: float) -> None:
@@ -41,8 +43,11 @@ class Pacer:
 
     def gives_way(self, now: float) -> bool:
         """Whether a step that is due should wait for the append in flight."""
-        since = self._appending_since
-        return since is not None and now < since + self._period_s
+        since, after_step_s = self._appending_since, min(2 * self._step_s, LONGEST_GIVE_WAY_S)
+        return since is not None and now < since + max(self._period_s, after_step_s)
+
+    def stepped(self, now: float) -> None:
+        self._step_s = now - self._stepped_at
 
     def stepping(self, now: float) -> None:
         self._stepped_at = now

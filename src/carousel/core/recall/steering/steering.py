@@ -43,6 +43,8 @@ from carousel.protocol.tape import Read, Timing
 from carousel.protocol.worker import Result
 
 WOKEN = 4  # campaigns without a turn that are tried again when room has come
+WOKEN_PER_STEP = 2**10  # when all are tried again
+CROWD, CROWD_READS = 1_000, 256  # so many campaigns read file by file, so a step orders fewer reads
 TICK_S_PER_CAMPAIGN = 5e-4  # a tick passes over all campaigns, so a crowd's ticks are spaced
 DRIFT = 1 / 64  # of the cap: steps are weighed again when so much has been read or committed
 JOINED_PER_S = 2**18  # the bytes on disk of a drain's files stand a second for so many files
@@ -94,6 +96,7 @@ class Steering(Guarded):
         self._knows_backlogs = False  # a new leader has found the tasks that are ready
         self._half_read: Iterator[tuple[Need, int]] | None = None  # an earlier leader's, to open
         self._rescued: object = None  # how things stood when the way out was last sought
+        self._to_wake: dict[Need, None] = {}
         self._wants_a_plan = False
         self.awaits_line: Callable[[], bool] = lambda: False
 
@@ -298,6 +301,8 @@ class Steering(Guarded):
         self._knows_backlogs = knows_backlogs
         buffer, visits, books = self._buffer, self._visits, self.books
         books.begin_step()
+        if self._to_wake:
+            self._wake_in_portions(())
         if visits.timing:
             self._measure(visits.timing)
         if buffer.has_losses or buffer.unwanted:
@@ -323,8 +328,17 @@ class Steering(Guarded):
         scale.measure(timing, self.drives, self._buffer.room_bytes)
         if is_new:
             self._tick_at = min(self._tick_at, self._context.now + scale.tick_s)
-            for need in self.books.needs.values():
-                self.turns.wake(need)
+            self._wake_in_portions(self.books.needs.values())
+
+    def _wake_in_portions(self, needs: Iterable[Need]) -> None:
+        """Wake these campaigns and those left from earlier steps, the most urgent first."""
+        due = self._to_wake | dict.fromkeys(needs)
+        order = list(due) if len(due) <= WOKEN_PER_STEP else sorted(due, key=attrgetter("haste_s"))
+        self._to_wake = dict.fromkeys(order[WOKEN_PER_STEP:])
+        for need in order[:WOKEN_PER_STEP]:
+            self.turns.wake(need)
+        if self._to_wake:
+            self._context.wake(self._context.now)
 
     @property
     def may_read(self) -> bool:
@@ -365,6 +379,8 @@ class Steering(Guarded):
         if is_due or self.visitors.is_due():
             self._is_stirred = False
             self._orders.begin_step()
+            if len(self.books.needs) > CROWD:
+                self._orders.allowance = min(self._orders.allowance, CROWD_READS)
             self._note_closed()
             self._note_shrunk()
             self._routes.awaits_line = self.awaits_line()
@@ -428,8 +444,7 @@ class Steering(Guarded):
             return
         self._queues.reset_churn()
         self._seen, self._woken_at = (seen[0], 0, seen[2]), now
-        for need in list(islice(turns.sleeping, most)):
-            turns.wake(need)
+        self._wake_in_portions(islice(turns.sleeping, most))
 
     def _note_closed(self) -> None:
         """Tasks that wait for a cartridge which cannot be read give their room back."""
