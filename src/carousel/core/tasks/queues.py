@@ -29,6 +29,7 @@ HELD_STATES = (TaskState.HELD, TaskState.UNREADABLE)
 BULK_CHUNK = 1_024
 MAX_PREFETCHED = 96  # of the ready tasks of a queue
 MAX_READY = 10**7  # a campaign with this many ready tasks gets no more reads, however small
+CAMPAIGNS_PER_SPLIT = 700  # a portion of staged files is split once more for so many campaigns
 MAX_INPUTS_SEARCHED = 2**20  # in one step, for tasks that have them all: about 20 ms
 FEW_HELD = 2**14  # tasks: more are weighed from the files on disk, if those are fewer
 
@@ -114,7 +115,7 @@ class TaskQueues:
         if self._arrivals >= self._buffer.portions.flood:
             self._flood_until = self._context.now + self._context.durations.flood_s
         self._arrivals = 0
-        self._allowance, self._files_left = MAX_INPUTS_SEARCHED, self._buffer.portions.files
+        self._allowance, self._files_left = MAX_INPUTS_SEARCHED, self._portion()
         while self._unweighed:
             self.weigh_held(self._unweighed.pop())
 
@@ -286,7 +287,7 @@ class TaskQueues:
         if self.readers and len(files):
             for queue in self.live.values():
                 queue.missing.clear()  # a count that skips a file would be too high
-            most = self._buffer.portions.files
+            most = self._portion()
             self._scans.append(_Scan(iter(np.split(files, range(most, len(files), most))), None))
             self._scan_some()
 
@@ -309,8 +310,12 @@ class TaskQueues:
                 self._list(queue, np.arange(queue.campaign.tasks.count))
         else:
             campaigns = frozenset(queue.id for queue in chosen)
-            self._scans.append(_Scan(self._buffer.by_file.staged_files(most), campaigns))
+            self._scans.append(_Scan(self._buffer.by_file.staged_files(self._portion()), campaigns))
             self._scan_some()
+
+    def _portion(self) -> int:
+        """Return how many files a step scans. Each campaign among them costs like a thousand."""
+        return -(-self._buffer.portions.files // (1 + len(self.live) // CAMPAIGNS_PER_SPLIT))
 
     def weigh_later(self, queues: Iterable[TaskQueue]) -> None:
         """What these campaigns' held tasks keep in the buffer may have changed."""
