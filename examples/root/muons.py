@@ -6,9 +6,9 @@ import uproot
 Z_GEV = 91.19
 
 
-def read(path):
+def read(path, **options):
     with uproot.open(path) as file:
-        return file["Events"].arrays(library="np")
+        return file["Events"].arrays(library="np", **options)
 
 
 def write(path, events):
@@ -31,7 +31,7 @@ def reconstruct(task):
     events = read(raw)
     events["pt"] = events["pt"] * float(scale.read_text())
     written = write(task.output / "reco.root", events | {"mass": mass(events)})
-    task.count(events_in=len(events["id"]), events_out=written)
+    task.count(events_in=len(read(raw)["id"]), events_out=written)
 
 
 def merge(task):

@@ -15,15 +15,41 @@ from carousel.net import ports
 from tests.support.batch_systems import installed, slurm
 from tests.support.bench import needs_namespaces
 from tests.support.images import make_image
+from tests.support.rucio_server import SCOPE, rucio_server
 
 EXAMPLE = Path(__file__).parents[2] / "examples/root"
+
+
+def commands_of(page):
+    blocks = re.findall(r"```sh\n(.*?)```", (EXAMPLE / page).read_text(), re.DOTALL)
+    return "".join(blocks).replace("--port 0", f"--port {ports.claim_block().start}")
+
+
+def test_a_trial_catches_lost_events_and_rucio_gets_all_of_them(tmp_path):
+    work = shutil.copytree(EXAMPLE, tmp_path / "work")
+    with rucio_server(work / "results") as rucio:
+        done = subprocess.run(
+            ["bash", "-ec", f"trap 'carousel down' EXIT\n{commands_of('trial.md')}"],
+            cwd=work,
+            env=os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"},
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+        )
+        assert done.returncode == 0, done.stdout + done.stderr
+        runs = [rucio.get_metadata(SCOPE, f"muons.run{run}") for run in (1001, 1002, 1003)]
+    count = int(re.search(r"(\d+) events were recorded", done.stdout)[1])
+    assert "`events_out == events_in` is false" in done.stdout and "has failed" in done.stdout
+    assert [(it["length"], it["is_open"]) for it in runs] == [(1, False)] * 3
+    assert sum(it["events"] for it in runs) == count
+    events = uproot.concatenate(dict.fromkeys(work.glob("results/run*/*"), "Events"), library="np")
+    assert np.array_equal(np.sort(events["id"]), np.arange(count))
 
 
 @needs_namespaces
 def test_events_in_equal_events_out_and_each_file_is_read_once(tmp_path, monkeypatch):
     installed("apptainer")
-    blocks = re.findall(r"```sh\n(.*?)```", (EXAMPLE / "README.md").read_text(), re.DOTALL)
-    script = "".join(blocks).replace("--port 0", f"--port {ports.claim_block().start}")
+    script = commands_of("README.md")
     work, programs = shutil.copytree(EXAMPLE, tmp_path / "work"), Path(sys.executable).parent
     env = {"PATH": f"{programs}:{os.environ['PATH']}", "IMAGE": make_image(tmp_path / "image", "")}
     # The image borrows this Python.

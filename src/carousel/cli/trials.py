@@ -76,11 +76,10 @@ def _campaign(it: "TrialFigures") -> str:
 
 def _table(it: "TrialFigures") -> str:
     tasks, scale = it.committed, it.scale
-    rows = [["tasks", f"{tasks:,}", "", "", f"{tasks * scale:,.0f}"]]
-    if it.held:  # as large a part of the whole as of the trial's tasks
-        rows.append(
-            ["held", f"{it.held:,}", "", "", f"{it.held * tasks * scale / (tasks + it.held):,.0f}"]
-        )
+    rows = [["tasks", f"{tasks:,}", "", "", f"{it.whole_tasks:,}"]]
+    if it.held:
+        whole_held = it.whole_tasks * it.held / (tasks + it.held)
+        rows.append(["held", f"{it.held:,}", "", "", f"{whole_held:,.0f}"])
     for name, form, total, most in (
         ("run time", duration, it.seconds, it.most_seconds),
         ("CPU time", duration, it.cpu_seconds, None),

@@ -552,10 +552,14 @@ class AsyncClient(Requests):
         return await self._get(f"{_campaign_path(campaign)}/counters", api.Counters)
 
     async def manifest(
-        self, campaign: str, inputs: bool = True, part: api.ManifestPart = "all"
+        self,
+        campaign: str,
+        inputs: bool = True,
+        part: api.ManifestPart = "all",
+        datasets: bool = False,
     ) -> "pa.Table":
         """A row for each task, or for a `part` of them. `save_manifest` needs far less memory."""
-        return await self._table(_manifest_path(campaign, inputs, part))
+        return await self._table(_manifest_path(campaign, inputs, part) + "&datasets=1" * datasets)
 
     @uses_polars
     async def save_manifest(self, campaign: str, path: Path | str) -> None:

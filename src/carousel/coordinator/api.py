@@ -416,7 +416,12 @@ async def _manifest(leading: LeaderContext, request: web.Request) -> object:
         ) from None
     try:
         await inquiries.write_manifest(
-            leading, _campaign(leading, request), part, with_inputs, path
+            leading,
+            _campaign(leading, request),
+            part,
+            with_inputs,
+            path,
+            request.query.get("datasets") == "1",
         )
     except BaseException:
         path.unlink(missing_ok=True)

@@ -12,7 +12,7 @@ import polars as pl
 from numpy.typing import NDArray
 
 from carousel.consensus import checked
-from carousel.coordinator import manifest, steps
+from carousel.coordinator import manifest, mixing, steps
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.account import redo_forgotten
@@ -22,10 +22,11 @@ from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.succession import unreplaced
+from carousel.core.catalog.task_datasets import TaskDatasets
 from carousel.core.catalog.ties import head_of
 from carousel.core.outputs import deletion
 from carousel.core.outputs.owed import once_delivered
-from carousel.errors import Conflict, NotFound
+from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol.api import (
     CampaignDetail,
     FailureGroup,
@@ -213,7 +214,12 @@ async def skipped(leading: LeaderContext, campaign: Campaign) -> Path:
 
 
 async def write_manifest(
-    leading: LeaderContext, campaign: Campaign, part: ManifestPart, with_inputs: bool, path: Path
+    leading: LeaderContext,
+    campaign: Campaign,
+    part: ManifestPart,
+    with_inputs: bool,
+    path: Path,
+    with_datasets: bool = False,
 ) -> None:
     await _hear_from_nodes(leading)
     if alarm := redo_forgotten(campaign):
@@ -229,9 +235,27 @@ async def write_manifest(
     members, tasks = deletion.scope(campaign).copy(), source.longest
     await leading.leader.confirm()
     pages = leading.ledger.pages(members)
+    if with_datasets:
+        books = await asyncio.to_thread(_with_datasets, leading.catalog, campaign, books, part)
     names = leading.catalog.files.names if with_inputs else None
     rows = pages.rows + campaign.tasks.count + len(source.tasks.inputs) * with_inputs
     await leading.offload.run(rows, manifest.write, books, part, pages, tasks, names, path)
+
+
+def _with_datasets(
+    catalog: Catalog, campaign: Campaign, books: manifest.Books, part: ManifestPart
+) -> manifest.Books:
+    """Add each row's dataset. An open campaign's tasks that wait to be let in are left out."""
+    if part != "all":
+        raise BadInput("`datasets` goes only with the whole manifest")
+    root, inventory = campaign.root, catalog.files.datasets
+    mixing.require_one_dataset(mixing.chain_to(catalog, root.name, {}), inventory)
+    is_in = np.arange(len(books.state)) < campaign.tasks.count
+    keys, datasets = (
+        root.versions.keys(campaign, np.flatnonzero(is_in)),
+        TaskDatasets.of(root, inventory),
+    )
+    return replace(books, wanted=is_in, datasets=(datasets.names, datasets.numbers(root, keys)))
 
 
 async def _hear_from_nodes(leading: LeaderContext) -> None:

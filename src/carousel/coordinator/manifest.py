@@ -42,6 +42,7 @@ class Books:
     redos: Sequence[tuple["Books", TaskBatch]] = ()  # each with its task list, the earliest first
     lineage: Lineage | None = None  # for a step, whose task list is then that of its source
     wanted: NDArray[np.bool_] | None = None  # the rows to write, whatever the part
+    datasets: tuple[list[str], NDArray[np.int32]] | None = None  # the names, and each row's number
 
     @classmethod
     def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
@@ -176,6 +177,9 @@ def _pages(
         page = _with_outputs(_tasks(latest, listed, rows, names), found.collect()).to_arrow()
         if part == "remainder" and tasks.datasets:
             page = page.append_column(DATASET, tasks.datasets.array(rows))
+        elif books.datasets:
+            all_names, numbers = books.datasets
+            page = page.append_column(DATASET, pa.array(all_names, pa.string()).take(numbers[rows]))
         yield page
 
 

@@ -107,6 +107,9 @@ async def _figures(leading: LeaderContext, root: Campaign, head: Campaign) -> Tr
     pages = leading.ledger.pages(members)
     work = found, books, pages, head.tasks
     found = await leading.offload.run(pages.rows + root.tasks.count, _measured, *work)
+    found.whole_tasks = root.versions.count
+    if not root.reads_tape:
+        found.whole_tasks = round(found.committed * found.scale)
     for cause in await leading.offload.run(pages.rows, _causes, pages, floor):
         task = catalog.campaigns[cause.pop("campaign")].tasks.names[cause.pop("task_id")]
         found.failures.append(TrialFailure(task=task, **cause))

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from carousel import units
 from carousel.core.catalog.bulk import FIELD
 from carousel.errors import BadInput
-from carousel.inputs import companions, listings, selection, values
+from carousel.inputs import companions, listings, rucio, selection, values
 from carousel.inputs.document import Dictionary, Document, Keys
 from carousel.inputs.selection import Rules
 from carousel.inputs.source import Source, shown
@@ -52,7 +52,7 @@ _FILE_READERS = {
     "rucio": listings.read_rucio,
     "dirac": listings.read_dirac,
 }
-_SOURCES = (*_FILE_READERS, "tasks", "datasets", "files", "outputs_of")
+_SOURCES = (*_FILE_READERS, "rucio_did", "tasks", "datasets", "files", "outputs_of")
 _ONLY_WITH = {"columns": "tasks", "with_raw": "outputs_of", "optional_files": "outputs_of"}
 _NO_ROWS = pa.table({"name": pa.array([], pa.string())})
 ANY_FOLDER = "*/"
@@ -66,6 +66,7 @@ class _Inputs(Strict, frozen=True, kw_only=True):
     optional_files: Names | None = None
     shared: Names | None = None
     columns: Names | None = None
+    rucio_did: Names | None = None
     list: str | None = None
     rucio: str | None = None
     dirac: str | None = None
@@ -366,7 +367,7 @@ def _read_inputs(document: Document) -> _Inputs:
             "`files_per_task` or `bytes_per_task`"
         )
         raise document.error(("inputs", "group_by"), cause)
-    for key in ("datasets", "files", "shared", "columns"):
+    for key in ("datasets", "files", "shared", "columns", "rucio_did"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
     if isinstance(size := table.get("bytes_per_task"), str):
@@ -376,11 +377,11 @@ def _read_inputs(document: Document) -> _Inputs:
     if inputs.open and inputs.datasets is None and inputs.files is None:
         cause = "an open campaign needs `datasets` or `files`, for new files to match"
         raise document.error(("inputs", "open"), cause)
-    allowed = {"name", "scope", "hash"} if inputs.rucio else {"name"}
+    allowed = {"name", "scope", "hash"} if inputs.rucio or inputs.rucio_did else {"name"}
     if inputs.path is not None:
         used = set(listings.PLACEHOLDER.findall(inputs.path))
         if "name" not in used or used - allowed:
-            cause = "path must hold {name}; only with `rucio` may it hold {scope} and {hash} too"
+            cause = "path must hold {name}; only with Rucio may it hold {scope} and {hash} too"
             raise document.error(("inputs", "path"), cause)
     return inputs
 
@@ -420,7 +421,12 @@ def _task_table(
 
 def _select(document: Document, inputs: _Inputs, spec: CampaignSpec) -> pa.Table:
     key = next(key for key in _SOURCES if getattr(inputs, key) is not None)
-    if key in (*_FILE_READERS, "tasks"):
+    if inputs.rucio_did:
+        try:
+            source, rows = rucio.list_files(inputs.rucio_did)
+        except BadInput as error:
+            raise document.error(("inputs", key), str(error)) from None
+    elif key in (*_FILE_READERS, "tasks"):
         file = _beside(document, getattr(inputs, key))
         if not file.is_file():
             _refuse_variable(document, ("inputs", key), getattr(inputs, key))
@@ -431,10 +437,6 @@ def _select(document: Document, inputs: _Inputs, spec: CampaignSpec) -> pa.Table
             source, rows = _FILE_READERS[key](file)
         if not rows.height:
             raise BadInput(f"{file}: the list is empty")
-        if inputs.path is not None:
-            rows = listings.to_paths(
-                source, rows, inputs.path.removeprefix(ANY_FOLDER * _by_name(inputs))
-            )
     elif isinstance(document, Dictionary):
         source = Source(document.place(("inputs", key)), "entry")
         rows = pl.DataFrame({"name": getattr(inputs, key)}).with_row_index("line", 1)
@@ -442,6 +444,9 @@ def _select(document: Document, inputs: _Inputs, spec: CampaignSpec) -> pa.Table
         source = Source(str(document.path))
         line = document.line(("inputs", key))
         rows = pl.DataFrame({"name": getattr(inputs, key)}).with_columns(line=line)
+    if inputs.path is not None:
+        path = inputs.path.removeprefix(ANY_FOLDER * _by_name(inputs))
+        rows = listings.to_paths(source, rows, path)
     values.text(source, rows, "name", values.MAX_FILE_NAME_BYTES)
     rules = Rules(
         kind=_kind(inputs),
@@ -468,4 +473,4 @@ def _kind(inputs: _Inputs) -> selection.Kind:
 
 
 def _by_name(inputs: _Inputs) -> bool:
-    return inputs.rucio is not None and inputs.path in (None, ANY_FOLDER + "{name}")
+    return bool(inputs.rucio or inputs.rucio_did) and inputs.path in (None, ANY_FOLDER + "{name}")

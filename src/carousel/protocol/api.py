@@ -143,6 +143,7 @@ class TrialFigures(View, kw_only=True):
     revision: int
     held: int
     scale: float  # a sum, times this, estimates the whole campaign's
+    whole_tasks: int = 0  # an estimate for a step that forms its tasks
     committed: int = 0
     seconds: float = 0
     most_seconds: float = 0

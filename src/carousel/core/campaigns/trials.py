@@ -66,9 +66,9 @@ def in_words(root: Campaign, records: list[r.Record]) -> str:
 
 
 def _failed_tasks(member: Campaign) -> NDArray[np.int32]:
-    has_failed = np.isin(member.state, (TaskState.HELD, TaskState.DEFERRED), kind="table")
-    rows = np.flatnonzero(has_failed & ~member.follows()).astype(np.int32)
-    return rows[~trials.awaits_approval(member, rows)]
+    rows = np.sort(trials.tried_rows(member))
+    has_failed = np.isin(member.state[rows], (TaskState.HELD, TaskState.DEFERRED))
+    return np.asarray(rows[has_failed & ~member.follows(rows)], np.int32)
 
 
 def _free_name(context: Context, redos: Redos, root: Campaign) -> str:

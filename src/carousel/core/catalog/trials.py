@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog import history
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import Ints, any_in_runs
 from carousel.units import count
@@ -22,13 +22,13 @@ def begin(campaign: Campaign) -> None:
     campaign.facts.on_trial = bool(campaign.facts.declared.first)
     if campaign.on_trial and campaign is not campaign.root:
         campaign.facts.replacing_from = NO_ROW
-    elif campaign.on_trial:
-        rows = np.flatnonzero(awaits_approval(campaign, np.arange(campaign.tasks.count)))
-        campaign.state[rows] = TaskState.DEFERRED
-        campaign.flags[rows] = TaskFlag.FOLLOWS if campaign.step else 0
-        campaign.facts.counts[TaskState.OPEN] -= len(rows)
-        campaign.facts.counts[TaskState.DEFERRED] += len(rows)
-        campaign.touch(rows)
+    elif campaign.on_trial and campaign.reads_tape:
+        rows, tasks, counts = tried_rows(campaign), campaign.tasks.count, campaign.facts.counts
+        campaign.state[:] = TaskState.DEFERRED
+        campaign.flags[:] = TaskFlag.FOLLOWS if campaign.step else 0
+        campaign.state[rows], campaign.flags[rows] = TaskState.OPEN, 0
+        counts[TaskState.OPEN], counts[TaskState.DEFERRED] = len(rows), tasks - len(rows)
+        campaign.touch(np.arange(0, tasks, 1 << PAGE_SHIFT))
 
 
 def note_repeat(step: Campaign) -> None:
@@ -42,6 +42,18 @@ def note_repeat(step: Campaign) -> None:
 def approve(head: Campaign, record: r.Approved) -> None:
     head.facts.on_trial = False
     history.decided(head, record, "approved")
+
+
+def tried_rows(campaign: Campaign) -> Ints:
+    """Return the present rows of the trial's tasks, at a cost that goes by the trial's size."""
+    if not (step := campaign.step):
+        first = campaign.facts.declared.first
+        return r.unpack(first) if first else np.arange(campaign.tasks.count, dtype=np.int32)
+    if not step.raw:
+        return step.row.values[~step.is_dissolved.values]
+    read = step.parent.versions.keys(step.parent, tried_rows(step.parent))
+    rows = step.row.values[np.unique(step.readers_of(read)[1])]
+    return np.asarray(rows[~awaits_approval(campaign, rows)])
 
 
 def awaits_approval(campaign: Campaign, rows: Ints) -> NDArray[np.bool_]:
@@ -71,8 +83,7 @@ def shortcomings(head: Campaign) -> list[str]:
     """Say what speaks against approval, as far as the catalog can tell."""
     found = []
     for root in (it for it in production(head) if not it.is_sample):
-        states = root.versions.states(keys := np.arange(root.versions.count, dtype=np.int32))
-        states = states[~awaits_approval(root, root.step.row.values if root.step else keys)]
+        states = root.versions.states(root.versions.keys(root, tried_rows(root)))
         if left := int(np.count_nonzero(states < TaskState.ABANDONED)):
             found.append(f"{root.name} has {count(left, 'task')} of the trial with no output")
         elif TaskState.COMMITTED not in states:

@@ -1,0 +1,241 @@
+"""Keeps Rucio's datasets in line with a campaign's delivered outputs.
+
+It stores nothing. Each pass compares what stands with what Rucio lists, so a run may be killed or
+repeated at any point. It detaches only files that it knows to have been superseded, so a run with
+older news cannot undo the work of another. See journal/registering-with-rucio.md.
+"""
+
+import json
+import re
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from dataclasses import dataclass, field
+from decimal import Decimal
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import msgspec
+import polars as pl
+
+from carousel.errors import BadInput, CarouselError, Conflict
+from carousel.inputs import rucio as server
+from carousel.protocol.delivery import Entry
+from carousel.protocol.patterns import matcher
+from carousel.protocol.status import Ending
+
+if TYPE_CHECKING:
+    from carousel.client.blocking import Client
+
+T = TypeVar("T")
+File = dict[str, Any]  # as Rucio takes it
+
+BATCH_FILES = 500  # Rucio takes up to 1,000 in one request
+FIRST_TRIES = 3  # two runs that add the same file at one moment get errors
+# Rucio's stock permissions let no account delete a replica. In this state a replica is no longer
+# listed, and the reaper removes it from the catalog.
+BEING_DELETED = "B"
+
+
+class Registered(msgspec.Struct, kw_only=True):
+    datasets: dict[str, int] = {}  # each with the number of the campaign's files that stand
+    added: int = 0  # this and the next two count the files that this run has changed
+    detached: int = 0
+    removed: int = 0
+    ending: Ending | None = None  # of the campaign. If it is "complete", the datasets are closed
+
+
+@dataclass
+class Registration:
+    client: "Client"
+    campaign: str
+    rse: str
+    dataset: str  # SCOPE:NAME, in which `{dataset}` stands for each task's dataset
+    events: str | None = None  # the counter that gives each file's events
+    files: Sequence[str] = ()  # patterns; none for all
+    under: str = ""  # only the files whose URLs begin so
+    parents: bool = True
+    done: Registered = field(default_factory=Registered)
+
+    def __post_init__(self) -> None:
+        self._scope, self._template = server.scope_and_name(self.dataset)
+        if re.search("[{}]", self.dataset.replace("{dataset}", "")) or "{" in self._scope:
+            raise BadInput("the name of a dataset in Rucio takes no placeholder but {dataset}")
+        self._wants = matcher(self.files)
+        self._forget()
+
+    def _forget(self) -> None:
+        self._cursor = "0"
+        self._last: dict[str, Entry] = {}  # these two by output id
+        self._replicas: defaultdict[str, dict[str, File]] = defaultdict(dict)
+        self._settled: dict[str, tuple[set[str], bool]] = {}  # by dataset: files, and is closed
+        self._removed: set[str] = set()  # collected outputs that have no replica any more
+        self._is_behind = True
+
+    def follow(self, every_s: float, watch: Callable[[Registered | CarouselError], object]) -> None:
+        """Register until the campaign has ended. Only the first pass raises its errors."""
+        watch(self.once())
+        while self.done.ending not in ("complete", "incomplete") or self._is_behind:
+            time.sleep(every_s)
+            try:
+                watch(self.once())
+            except CarouselError as error:
+                watch(error)
+
+    def once(self) -> Registered:
+        """Register all that has been delivered so far."""
+        for _ in range(FIRST_TRIES - 1):
+            with suppress(BadInput, Conflict):
+                return self._catch_up()
+        return self._catch_up()
+
+    def _catch_up(self) -> Registered:
+        status = self.client.campaign(self.campaign)  # first, so that its end covers the manifests
+        if status.redoes:
+            raise BadInput(
+                f"{self.campaign} is a redo: register {status.redoes}, which includes it"
+            )
+        self._is_behind |= status.ending != self.done.ending
+        self.done.ending = status.ending
+        self._read_on()
+        while self._is_behind:
+            with server.connected() as rucio:
+                rucio.get_rse(self.rse)
+                self._pass(rucio)
+            self._is_behind = False
+            self._read_on()  # another run may have been ahead of this pass
+        return self.done
+
+    def _read_on(self) -> None:
+        while True:
+            try:
+                page = self.client.deliveries(self.campaign, self._cursor)
+            except Conflict:  # a restore has forgotten the cursor
+                self._forget()
+                raise
+            if not page.entries:
+                return
+            for entry in page.entries:
+                self._note(entry)
+            self._cursor, self._is_behind = page.cursor, True
+
+    def _note(self, entry: Entry) -> None:
+        last = self._last.get(entry.output_id)
+        if last and last.event == "collected":  # a tombstone is final
+            return
+        for file in entry.files if entry.event == "delivered" else ():
+            if file.url.startswith(self.under) and self._wants(file.name):
+                name = f"{entry.campaign}.{entry.output_id}.{_escaped(file.name)}"
+                known = self._replicas[entry.output_id].get(name, {}).get("adler32")
+                replica = {"bytes": file.size, "adler32": file.adler32 or known, "pfn": file.url}
+                self._replicas[entry.output_id][name] = self._did(name) | replica
+        self._last[entry.output_id] = msgspec.structs.replace(entry, files=[], empty_folders=[])
+
+    def _did(self, name: str) -> File:
+        return {"scope": self._scope, "name": name}
+
+    def _pass(self, rucio: Any) -> None:
+        rows = self._tasks()  # these are newer than the manifests that have been read
+        valid = rows.filter(state="committed")
+        places = dict(zip(valid["attempt"], range(len(valid)), strict=True))
+        wanted = {name: dict[str, tuple[File, int]]() for name in rows["dataset"].unique().sort()}
+        void = set[str]()
+        for output, entry in self._last.items():
+            if entry.event in ("delivered", "reinstated") and entry.attempt in places:
+                its = wanted[valid["dataset"][place := places[entry.attempt]]]
+                its |= {name: (file, place) for name, file in self._replicas[output].items()}
+            else:
+                void.update(self._replicas[output])
+        if self._last and not any(self._replicas.values()):
+            raise BadInput(f"no delivered file of {self.campaign} matches --files and --under")
+        for dataset, files in wanted.items():
+            goal = set(files), self.done.ending == "complete"
+            if self._settled.get(dataset) != goal:
+                self._settled.pop(dataset, None)
+                self._bring_in_line(rucio, dataset, files, void, valid)
+                self._settled[dataset] = goal
+        self.done.datasets = {f"{self._scope}:{it}": len(its) for it, its in wanted.items() if its}
+        self._remove_collected(rucio)
+
+    def _tasks(self) -> pl.DataFrame:
+        """Return the campaign's manifest, with the name of each task's dataset in Rucio."""
+        by_dataset = "{dataset}" in self._template
+        rows = pl.DataFrame(self.client.manifest(self.campaign, self.parents, datasets=by_dataset))
+        if not by_dataset:
+            return rows.with_columns(dataset=pl.lit(self._template))
+        names = dict[str, str]()
+        for ours in rows["dataset"].unique().sort():
+            name = self._template.replace("{dataset}", _escaped(ours.strip("/").replace("/", ".")))
+            if names.setdefault(name, ours) != ours:
+                raise BadInput(f"the datasets {ours!r} and {names[name]!r} would both be {name}")
+        return rows.with_columns(pl.col("dataset").replace(list(names.values()), list(names)))
+
+    def _bring_in_line(
+        self,
+        rucio: Any,
+        dataset: str,
+        wanted: dict[str, tuple[File, int]],
+        void: set[str],
+        rows: pl.DataFrame,
+    ) -> None:
+        from rucio.common.exception import DataIdentifierNotFound
+
+        did = self._did(dataset)
+        try:
+            is_open = rucio.get_did(**did)["open"]
+        except DataIdentifierNotFound:
+            if not wanted:
+                return
+            is_open = rucio.add_dataset(**did)
+        listed = {it["name"] for it in rucio.list_files(**did) if it["scope"] == self._scope}
+        missing = sorted(wanted.keys() - (listed & self._with_replicas(rucio, [did])))
+        if not is_open and (missing or listed & void):  # a redo has come after the end
+            is_open = rucio.set_status(**did, open=True)
+        for names in _batches(sorted(listed & void)):
+            rucio.detach_dids(**did, dids=list(map(self._did, names)))
+            self.done.detached += len(names)
+        for names in _batches(missing):
+            files = [self._described(*wanted[name], rows) for name in names]
+            rucio.add_replicas(rse=self.rse, files=files, ignore_availability=False)
+            attachment = did | {"dids": list(map(self._did, names))}
+            rucio.attach_dids_to_dids([attachment], ignore_duplicate=True)
+            self.done.added += len(names)
+        if is_open and self.done.ending == "complete":
+            rucio.close(**did)
+
+    def _with_replicas(self, rucio: Any, dids: list[File]) -> set[str]:
+        found = rucio.list_replicas(dids, rse_expression=self.rse, resolve_archives=False)
+        return {it["name"] for it in found if it["states"].get(self.rse) == "AVAILABLE"}
+
+    def _described(self, file: File, place: int, rows: pl.DataFrame) -> File:
+        row, meta = rows.row(place, named=True), dict[str, Any]()
+        output = f"the output of task {row['task']} of {self.campaign}"
+        if not file["adler32"]:
+            raise BadInput(f"{output} was listed with no Adler-32, which Rucio needs: redo it")
+        if self.events:
+            events = json.loads(row["counters"] or "{}", parse_float=Decimal).get(self.events)
+            if not isinstance(events, int):
+                raise BadInput(f"{output} has no counter {self.events} with a whole number")
+            meta["events"] = events
+        if self.parents:
+            meta["parents"] = row["inputs"]
+        return file | {"meta": meta}
+
+    def _remove_collected(self, rucio: Any) -> None:
+        collected = {it for it, last in self._last.items() if last.event == "collected"}
+        due = [name for it in sorted(collected - self._removed) for name in self._replicas[it]]
+        for names in _batches(due):
+            if there := self._with_replicas(rucio, list(map(self._did, names))):
+                files = [self._did(name) | {"state": BEING_DELETED} for name in sorted(there)]
+                rucio.update_replicas_states(rse=self.rse, files=files)
+                self.done.removed += len(files)
+        self._removed = collected
+
+
+def _escaped(name: str) -> str:
+    """Spell what Rucio does not allow as `--` and its bytes in hex, so that names stay apart."""
+    return re.sub(r"[^A-Za-z0-9._-]|-(?=-)", lambda odd: f"--{odd[0].encode().hex()}", name)
+
+
+def _batches(items: list[T]) -> Iterator[list[T]]:
+    return (items[at : at + BATCH_FILES] for at in range(0, len(items), BATCH_FILES))

@@ -1,0 +1,211 @@
+"""Inputs from a real Rucio server, and outputs into it, on a live cluster."""
+
+import subprocess
+import zlib
+from pathlib import Path
+from urllib.parse import unquote
+
+import pytest
+
+from carousel.client import Client
+from carousel.client.registration import Registration
+from carousel.errors import BadInput
+from tests.support.batch_systems import until
+from tests.support.clusters import Shell
+from tests.support.rucio_server import RSE, SCOPE, rucio_server
+
+RUNS, FILES = ("run1", "run2"), 2
+SCRIPT = """
+echo "$(cat {input}) $RELEASE" > "{output}/a b.root"; echo noise > {output}/log
+echo events_out 7 > "$CAROUSEL_COUNTERS"
+"""
+
+
+@pytest.fixture(scope="module")
+def carousel(tmp_path_factory):
+    shell = Shell(folder := tmp_path_factory.mktemp("rucio"))
+    with rucio_server(folder) as shell.rucio:
+        shell.init("--time-scale", 5_000, "--coordinators", 1, "--slots", 2)
+        with shell.cluster() as shell.local, Client(shell.site) as shell.client:
+            for run in RUNS:
+                (folder / run).mkdir()
+                for n in range(FILES):
+                    (folder / run / f"{run}.{n}").write_text(f"{run}.{n}")
+                listing = shell.json("library", "ingest", run)["inventory"]
+                shell.client.add_inventory(folder / listing)
+            yield shell
+
+
+def submit(carousel, name, inputs=None, **keys):
+    there = {"url": str(carousel.folder / "results"), "path": "{output_id}/{file}"}
+    campaign = {"name": name, "script": SCRIPT, "env": {"RELEASE": "old"}, "destination": there}
+    carousel.client.submit(campaign | {"inputs": inputs or {"datasets": "*"}} | keys)
+    return carousel.client.wait([name])[0]
+
+
+def options(name):
+    dataset = f"{SCOPE}:{name}.{{dataset}}"
+    return name, "--rse", RSE, "--dataset", dataset, "--events", "events_out", "--files", "*.root"
+
+
+def registration(carousel, name):
+    dataset = f"{SCOPE}:{name}.{{dataset}}"
+    return Registration(carousel.client, name, RSE, dataset, "events_out", ["*.root"])
+
+
+def contents(carousel, name):
+    """Return the text of each file that Rucio lists, once its checksum has been checked."""
+    found = []
+    for run in RUNS:
+        for file in carousel.rucio.list_replicas([{"scope": SCOPE, "name": f"{name}.{run}"}]):
+            (url,) = file["pfns"]
+            data = Path(unquote(url[url.index(str(carousel.folder)) :])).read_bytes()
+            assert (file["bytes"], file["adler32"]) == (len(data), f"{zlib.adler32(data):08x}")
+            assert data.decode().startswith(run)
+            found.append(data.decode().strip())
+    return sorted(found)
+
+
+def redo(carousel, name, task):
+    carousel("amend", name, "--env", "RELEASE=new")
+    carousel("redo", name, "--task", task, "--name", f"{name}-{task}", "--yes")
+    carousel.client.wait([name])
+
+
+OLD = ["run1.0 old", "run1.1 old", "run2.0 old", "run2.1 old"]
+
+
+def test_rucio_lists_exactly_the_outputs_that_stand(carousel):
+    rucio = carousel.rucio
+    submit(carousel, "reco")
+    assert "4 added" in carousel("register", *options("reco"))
+    assert contents(carousel, "reco") == OLD
+    dataset = rucio.get_metadata(SCOPE, "reco.run1")
+    assert (dataset["is_open"], dataset["events"], dataset["length"]) == (False, 14, 2)
+    old = min(it["name"] for it in rucio.list_files(SCOPE, "reco.run1"))
+    (parent,) = rucio.get_metadata(SCOPE, old, "JSON")["parents"]
+    assert "/run1." in parent
+    assert "0 added, 0 detached" in carousel("register", *options("reco"))
+    redo(carousel, "reco", 0)
+    assert "1 added, 1 detached" in carousel("register", *options("reco"), "--once")
+    redo(carousel, "reco", 1)
+    redo(carousel, "reco-1", 1)  # Rucio never hears of the output that this supersedes
+    carousel("collect", "reco", "--yes")
+    assert "1 added, 1 detached, 2 removed" in carousel("register", *options("reco"))
+    assert contents(carousel, "reco") == ["run1.0 new", "run1.1 new", *OLD[2:]]
+    assert not rucio.get_metadata(SCOPE, "reco.run1")["is_open"]
+    assert not any(it["pfns"] for it in rucio.list_replicas([{"scope": SCOPE, "name": old}]))
+    assert "0 added, 0 detached, 0 removed" in carousel("register", *options("reco"))
+
+
+def test_a_run_that_dies_after_any_change_is_mended_by_the_next(carousel, monkeypatch):
+    from rucio.client import Client as Rucio
+
+    class Killed(BaseException):
+        pass
+
+    def dying(call):
+        def then_die(*arguments, **named):
+            call(*arguments, **named)
+            raise Killed(call.__name__)
+
+        return then_die
+
+    def register():
+        deaths = []
+        while True:
+            try:
+                registration(carousel, "dies").once()
+                return deaths
+            except Killed as death:
+                deaths.append(str(death))
+                assert len(deaths) < 20, deaths
+
+    changes = ["add_dataset", "attach_dids_to_dids", "set_status", "detach_dids"]
+    for name in [*changes, "update_replicas_states"]:
+        monkeypatch.setattr(Rucio, name, dying(getattr(Rucio, name)))
+    add, added = Rucio.add_replicas, set()
+
+    def add_and_die_once(rucio, rse, files, **named):
+        add(rucio, rse, files, **named)
+        if files[0]["name"] not in added:
+            added.add(files[0]["name"])
+            raise Killed("add_replicas")
+
+    monkeypatch.setattr(Rucio, "add_replicas", add_and_die_once)
+    submit(carousel, "dies")
+    deaths = register()
+    redo(carousel, "dies", 3)
+    carousel("collect", "dies", "--yes")
+    assert {*deaths, *register()} == {*changes, "add_replicas", "update_replicas_states"}
+    assert contents(carousel, "dies") == [*OLD[:3], "run2.1 new"]
+    assert not carousel.rucio.get_metadata(SCOPE, "dies.run2")["is_open"]
+
+
+def test_two_runs_follow_a_production_from_its_trial_to_its_end(carousel):
+    there = {"url": "results", "path": "{output_id}/{file}"}
+    keys = {"env": {"RELEASE": "old"}, "destination": there}
+    file = carousel.campaign("both", ["{script}", SCRIPT], {"datasets": "*"}, **keys)
+    carousel("submit", file, "--first", 1)
+    words = [*carousel.command, "register", *options("both"), "--every", "0.2s"]
+    logs = [carousel.folder / f"register{n}.log" for n in range(2)]
+    with logs[0].open("w") as one, logs[1].open("w") as two:
+        runs = [subprocess.Popen(words, cwd=carousel.folder, stderr=it) for it in (one, two)]
+        try:
+            until(lambda: all("0 files" in it.read_text() for it in logs))
+            carousel("approve", "both", "--reason", "seen")
+            assert [it.wait(120) for it in runs] == [0, 0]
+        finally:
+            for it in runs:
+                it.kill()
+    assert contents(carousel, "both") == OLD
+
+
+def test_a_campaign_with_tasks_given_up_leaves_its_datasets_open(carousel):
+    submit(carousel, "part", script=f"[ {{task}} != 0 ]\n{SCRIPT}", retries=0)
+    carousel("abandon", "part", "--yes")
+    assert "left open" in carousel("register", *options("part"), status=7)
+    assert contents(carousel, "part") == OLD[1:]
+    assert carousel.rucio.get_metadata(SCOPE, "part.run1")["is_open"]
+
+
+@pytest.mark.parametrize(
+    ("wrong", "cause"),
+    [
+        ({"rse": "NOWHERE"}, "RSE does not exist"),
+        ({"dataset": "nameless"}, "SCOPE:NAME"),
+        ({"dataset": "unknown:x"}, "Scope"),
+        ({"dataset": "helix:{task}"}, "no placeholder"),
+        ({"events": "lumis"}, "no counter lumis"),
+        ({"files": ["*.h5"]}, "no delivered file"),
+        ({"dataset": "helix:{dataset}"}, "not of one dataset"),
+    ],
+)
+def test_a_wrong_option_is_explained(carousel, wrong, cause):
+    script = 'cat {inputs} > {output}/all; echo events 1 > "$CAROUSEL_COUNTERS"'
+    submit(carousel, "mixed", {"files": "*", "files_per_task": 4}, script=script)
+    with pytest.raises(BadInput, match=cause):
+        given = {"rse": RSE, "dataset": "helix:mixed"} | wrong
+        Registration(carousel.client, "mixed", **given).once()
+
+
+def test_a_container_is_resolved_at_submission(carousel):
+    rucio, names = carousel.rucio, ["run1.0", "run2.1"]
+    rucio.add_container(SCOPE, "raw")
+    for dataset, its in (("raw.a", names), ("raw.b", names[:1])):
+        files = [
+            {"scope": SCOPE, "name": it, "bytes": len(it), "pfn": (carousel.folder / it).as_uri()}
+            | {"adler32": f"{zlib.adler32(it.encode()):08x}"}
+            for it in its
+        ]
+        rucio.add_dataset(SCOPE, dataset)
+        rucio.attach_dids(SCOPE, dataset, files, RSE)
+        rucio.attach_dids(SCOPE, "raw", [{"scope": SCOPE, "name": dataset}])
+    for _ in range(2):
+        assert submit(carousel, "chosen", {"rucio_did": "helix:raw"}).committed == 2
+    inputs = carousel.client.manifest("chosen")["inputs"].to_pylist()
+    assert [Path(it).name for (it,) in inputs] == names
+    rucio.add_dataset(SCOPE, "empty")
+    for did, cause in [("helix:empty", "no file in"), ("helix:typo", "not found"), ("x", "SCOPE")]:
+        with pytest.raises(BadInput, match=cause):
+            submit(carousel, "refused", {"rucio_did": did})
