@@ -52,6 +52,13 @@ class Approvals(Lineages):
                 late = [it for it in record.results if it.campaign in self.members]
                 require(not late, "committed after the trial's end", f"{late[:1]}")
             case r.Approved():
+                head = accounts[record.campaign]
+                if record.opens:
+                    require(head.phase != Phase.ACTIVE, "claims with no fence", "at approval")
+                    head.states[:] = [
+                        TaskState.OPEN if it == TaskState.DEFERRED else it for it in head.states
+                    ]
+                self.seen["approved with claims"] += not record.opens
                 self.on_trial = False
                 for name, floor in self._floors.items():
                     if self.books.account(name).phase != Phase.CANCELLED:

@@ -392,6 +392,9 @@ class Scheduler(Observed):
                 self.entrance.consider(queue)
             case r.TasksListed():
                 self.entrance.consider(self.queues.all[record.campaign])
+            case r.Approved(opens=True):
+                self.workforce.recount()
+                self.entrance.consider(self.queues.all[record.campaign])
             case r.Closed() | r.Approved():
                 self._retire(self.queues.all[record.campaign])
             case r.TasksAdded():

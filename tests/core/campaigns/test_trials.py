@@ -138,6 +138,19 @@ def test_outputs_of_a_second_trial_get_plain_paths_and_those_of_a_later_redo_do_
     assert len(delivered() - first) == 2
 
 
+def test_approval_lists_no_task_unless_the_head_has_claims_which_it_then_keeps():
+    site = tried()
+    site.wait(1_000)
+    approve(site)
+    assert not any(isinstance(it, r.TasksChanged) for batch in site.batches for it in batch)
+    site = with_a_failed_task()
+    approve(site, anyway=True)
+    assert not site.engine.scheduler.queues.all[0].suspect[5:].any()
+    site.tell("reco", "retry")
+    site.settle()
+    assert site.reads.total() == site.status("reco").delivered == FILES
+
+
 def test_more_memory_runs_only_the_failed_tasks_again():
     site = with_a_failed_task()
     assert "runs 1 failed task again" in site.amend("reco", memory_bytes=1).message

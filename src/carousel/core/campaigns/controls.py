@@ -104,7 +104,10 @@ class Controls:
         match command:
             case c.Approve(dry_run=False):
                 head = head_of(self._catalog.campaign(command.campaign))
-                self._retry(request, head, change, outcome)
+                if len(change.reopened):
+                    self._retry(request, head, change, outcome)
+                else:
+                    self._intake.answer_when_settled(request, head, outcome, head.name)
             case c.ChangeCampaign(verb="resume", dry_run=False):
                 campaign = self._catalog.campaign(command.campaign)
                 self._intake.answer_when_settled(request, campaign, outcome)
@@ -197,12 +200,13 @@ class Controls:
         if not head.on_trial:
             return _Change(f"{head.name} has been approved", [])
         trials.check_approval(head, anyway=anyway)
-        tasks = trials.deferred_tasks(head)
+        records, retried = trials.approval(self._context, head)
+        tasks = head.facts.counts[TaskState.DEFERRED]
         what = (
-            f"{head.name} is approved, with its steps: {count(len(tasks), 'further task')} will "
+            f"{head.name} is approved, with its steps: {count(tasks, 'further task')} will "
             "run, and the trial's outputs count"
         )
-        return _Change(what, [r.Approved(self._context.now, head.id)], len(tasks), reopened=tasks)
+        return _Change(what, records, tasks, reopened=retried)
 
     def _change_campaign(self, campaign: Campaign, verb: str) -> _Change:
         now, facts, name = self._context.now, campaign.facts, campaign.name

@@ -13,6 +13,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.redirect import change_destination
+from carousel.core.recall.entrance import has_claims
 from carousel.errors import Conflict
 from carousel.protocol.commands import DestinationChange, Redo
 
@@ -29,8 +30,17 @@ def check_approval(head: Campaign, *, anyway: bool) -> None:
         )
 
 
-def deferred_tasks(head: Campaign) -> NDArray[np.int32]:
-    return np.flatnonzero(head.state == int(TaskState.DEFERRED)).astype(np.int32)
+def approval(context: Context, head: Campaign) -> tuple[list[r.Record], NDArray[np.int32]]:
+    """Return the records of an approval, and the tasks that must then be retried.
+
+    A head with no claims is let in again like a new campaign, which is quick at any size. One that
+    has claims must keep them, so its other tasks are retried, in a record that lists them all.
+    """
+    if has_claims(head) or not head.facts.counts[TaskState.DEFERRED]:
+        tasks = np.flatnonzero(head.state == int(TaskState.DEFERRED)).astype(np.int32)
+        return [r.Approved(context.now, head.id)], tasks
+    queued: list[r.Record] = [r.PhaseChanged(context.now, head.id, Phase.QUEUED, context.next_id)]
+    return [*queued * head.active, r.Approved(context.now, head.id, opens=True)], r.unpack(b"")
 
 
 def withhold_for_good(now: float, cancelled: Campaign) -> list[r.Record]:

@@ -28,7 +28,11 @@ def begin(campaign: Campaign) -> None:
         campaign.flags[:] = TaskFlag.FOLLOWS if campaign.step else 0
         campaign.state[rows], campaign.flags[rows] = TaskState.OPEN, 0
         counts[TaskState.OPEN], counts[TaskState.DEFERRED] = len(rows), tasks - len(rows)
-        campaign.touch(np.arange(0, tasks, 1 << PAGE_SHIFT))
+        _touch_all(campaign)
+
+
+def _touch_all(campaign: Campaign) -> None:
+    campaign.touch(np.arange(0, campaign.tasks.count, 1 << PAGE_SHIFT))
 
 
 def note_repeat(step: Campaign) -> None:
@@ -41,6 +45,15 @@ def note_repeat(step: Campaign) -> None:
 
 def approve(head: Campaign, record: r.Approved) -> None:
     head.facts.on_trial = False
+    if record.opens:
+        counts, rows = head.facts.counts, r.unpack(head.facts.declared.first)
+        rows = rows[head.state[rows] == TaskState.DEFERRED]
+        head.failures[rows] = 0
+        head.flags[rows] &= ~np.uint16(TaskFlag.RETRIED)
+        np.putmask(head.state, head.state == int(TaskState.DEFERRED), int(TaskState.OPEN))
+        counts[TaskState.OPEN] += counts[TaskState.DEFERRED]
+        counts[TaskState.DEFERRED] = 0
+        _touch_all(head)
     history.decided(head, record, "approved")
 
 
@@ -50,7 +63,7 @@ def tried_rows(campaign: Campaign) -> Ints:
         first = campaign.facts.declared.first
         return r.unpack(first) if first else np.arange(campaign.tasks.count, dtype=np.int32)
     if not step.raw:
-        return step.row.values[~step.is_dissolved.values]
+        return np.asarray(step.row.values[~step.is_dissolved.values])
     read = step.parent.versions.keys(step.parent, tried_rows(step.parent))
     rows = step.row.values[np.unique(step.readers_of(read)[1])]
     return np.asarray(rows[~awaits_approval(campaign, rows)])

@@ -93,6 +93,7 @@ class Approved(Record):
     """The trial of this campaign, and of its steps, is over."""
 
     campaign: int
+    opens: bool = False  # the campaign is not ACTIVE, and its DEFERRED tasks become OPEN
 
 
 class TasksFormed(Record):
