@@ -48,7 +48,7 @@ With three coordinators and 20 million tasks, on a machine with a load of 50 to 
 | `submit --first 1%` | 6.1 s | 0.3 s |
 | the report | 2.8 s | 0.7 s |
 | `approve`, by a list of tasks | 9.0 s | 8.9 s |
-| `approve`, by queueing | QUEUE | PAUSE |
+| `approve`, by queueing | 0.2 s | 0.2 s |
 
 A head that still has claims, as with `--anyway` over held tasks, must keep them, and so still takes the list. A step with `with_raw` and several files a task gets its claims back by one list too, as after `resume`.
 
@@ -60,4 +60,8 @@ The rules are part of a revision, so that a stricter rule runs the trial again.
 
 ## Trials under faults
 
-SEEDS
+`bench/trials.py N --approvals` amends and approves productions under all the usual faults, and catches three planted bugs. About 400 seeds were run, on three versions of the code.
+One failed, seed 40. A step's outputs were to be dropped on delivery, and filled their part of a tiny output area before the trial had ended. That stopped the parent's reads.
+The step was `held`, and there was an alarm. But the head could in principle creep on, so `wait` never ended, and nothing named approval as the cure.
+Now `why` names it, and `carousel trial` reports once one campaign is held for more than approval and the others have stalled. Plain `wait` still waits there.
+The seeds' rule first demanded an ending of every campaign. It now asks just what `carousel trial` does.

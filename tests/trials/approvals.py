@@ -5,6 +5,7 @@ from random import Random
 
 import numpy as np
 
+from carousel.client.waiting import behind_a_stuck_trial, behind_held
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.interface import Ready
@@ -149,10 +150,13 @@ class ApprovalTrial(ProductionTrial):
         """Act only after `wait` would have ended, and one more audit has seen no commit."""
         checker, rows = self.checker, self._check_status(leader).campaigns
         was_at_rest = checker.at_rest
-        checker.at_rest = all(rows[number].ending for number in checker.members)
-        if checker.at_rest and was_at_rest:
+        behind = behind_held(own := [rows[number] for number in checker.members])
+        checker.at_rest = all(row.ending or row.name in behind for row in own)
+        behind |= behind_a_stuck_trial(own)  # `carousel trial` ends for these too
+        is_stuck = not checker.at_rest and all(row.ending or row.name in behind for row in own)
+        if is_stuck or (checker.at_rest and was_at_rest):
             checker.at_rest = False
-            checker.seen["trials at rest"] += 1
+            checker.seen["trials stuck" if is_stuck else "trials at rest"] += 1
             self._amendments -= 1
             self._amend() if self._amendments >= 0 else self._approve()
 

@@ -541,7 +541,10 @@ class AsyncClient(Requests):
         report = await self._get(f"{_campaign_path(campaign)}/trial", api.TrialReport)
         if not wait:
             return report
-        await self.wait([it.name for it in report.campaigns], watch=watch, breaker_patience_s=0)
+        waiting = Wait(
+            self.campaigns, self._rows, self._transport.never_up, watch, 0, is_trial=True
+        )
+        await waiting.until_settled([it.name for it in report.campaigns])
         return await self.trial(campaign, wait=False)
 
     async def books(self, campaign: str) -> answers.Books:

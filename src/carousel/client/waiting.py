@@ -33,6 +33,7 @@ class Wait:
     watch: Callable[[list[CampaignStatus] | Unavailable], object]
     breaker_patience_s: float
     awaits_probes: bool = True
+    is_trial: bool = False
     # By campaign: for how long it has been seen to fail, and when it last was.
     _failing: dict[str, tuple[float, float]] = field(default_factory=dict)
 
@@ -48,6 +49,7 @@ class Wait:
             settled = {name for name, row in latest.items() if self._settled(row)}
             failing = {name for name in settled if latest[name].ending is None}
             settled |= behind_held(latest.values(), failing)
+            settled |= behind_a_stuck_trial(latest.values()) if self.is_trial else set()
             unsettled = [name for name in latest if name not in settled]
             if whole and not unsettled:
                 return list(latest.values())
@@ -107,6 +109,14 @@ class Wait:
             return seen_s >= self.breaker_patience_s
         self._failing.pop(campaign.name, None)
         return campaign.ending is not None
+
+
+def behind_a_stuck_trial(rows: Collection[CampaignStatus]) -> set[str]:
+    """Name the campaigns that have stalled, if another is held for more than approval. They might
+    yet creep on, but the trial cannot end, so its report is due.
+    """
+    is_stuck = any(row.ending == "held" and row.why.limit != "approval" for row in rows)
+    return {row.name for row in rows if is_stuck and row.stalled_s is not None}
 
 
 def behind_held(rows: Collection[CampaignStatus], failing: Collection[str] = ()) -> set[str]:

@@ -179,7 +179,9 @@ CANNOT_STORE = Kind(
 )
 UNDELIVERED = Kind(
     "outputs",
-    "its outputs fill their part of the output area until {urls} has them[ on tape{archives:if}]",
+    "its outputs fill their part of the output area until {urls} has them[ on tape{archives:if}]"
+    "[, which takes approval. The trial is too large for the area{on_trial:if}]",
+    ["carousel approve {name} --anyway --reason TEXT{on_trial:if}"],
 )
 GROUP_OUTPUTS = Lasting(
     "outputs",

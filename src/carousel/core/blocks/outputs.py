@@ -54,7 +54,10 @@ def undelivered(queue: TaskQueue) -> Block:
     place = queue.campaign.destination
     urls = " and ".join(place.urls) if place else "its destination"
     return kinds.UNDELIVERED(
-        queue.campaign.name, urls=urls, archives=bool(place and place.tape_urls)
+        queue.campaign.name,
+        urls=urls,
+        archives=bool(place and place.tape_urls),
+        on_trial=queue.campaign.on_trial,
     )
 
 
