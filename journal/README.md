@@ -255,3 +255,5 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [sweeps-in-batches](sweeps-in-batches.md) | Sweeps in batches |
 | [operating-at-night](operating-at-night.md) | Alarms, stops and capacity for an operator who has not read the manual |
 | [sign-in](sign-in.md) | Signing in at the site's issuer |
+| [registering-with-rucio](registering-with-rucio.md) | Registering with Rucio |
+| [trial-and-approval](trial-and-approval.md) | A trial, and approval |
