@@ -7,7 +7,8 @@ import pytest
 
 from carousel.core.recall.steering import batches
 from carousel.core.recall.steering.room import Room
-from tests.support.scheduler import Site, each, groups, tidy
+from carousel.protocol.storage import Copy, Staged
+from tests.support.scheduler import FILE_BYTES, Site, each, groups, tidy
 
 FILES, PER_CARTRIDGE = 1_600, 400
 SHARERS = {
@@ -40,3 +41,18 @@ def test_batches_change_no_read_and_ask_for_room_less_often(monkeypatch, sharer)
     *batched, asked = play(monkeypatch, sharer, batches.LEAST_FILES)
     assert batched == one_by_one
     assert asked < asked_for_each - FILES / 2
+
+
+def test_a_sweep_passes_files_that_have_turned_up_while_a_debt_is_open():
+    site = Site(tidy(FILES, PER_CARTRIDGE), (1_000,), drives=1, pools={"grid": (1, 9)})
+    site.submit("reco", each([*range(PER_CARTRIDGE), FILES - 1]), seconds=100)
+    site.until(lambda: len(site.reads) > 5)
+    steering, node = site.engine.scheduler.steering, site.nodes.storage["s1"]
+    steering.room.pin(FILES - 1, steering.books.needs[0], 0)
+    unordered = [file for file in range(PER_CARTRIDGE) if not steering.books.is_booked(file)]
+    for number, file in enumerate(unordered, 1):
+        node.staged[number] = Copy(number, file, FILE_BYTES)
+        node.used_bytes += FILE_BYTES
+    node.send(Staged([node.staged[number + 1] for number in range(len(unordered))]))
+    site.finish()
+    assert unordered and not site.reads.keys() & unordered

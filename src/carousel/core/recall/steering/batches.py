@@ -83,7 +83,7 @@ class Batches:
         is_plain &= size[files].cumsum() - size[files] < most_bytes
         is_plain &= self._files.claims[files] > 0
         if owed := self._books.owed_on:
-            is_plain &= [file not in owed for file in files.tolist()]
+            is_plain &= np.array([file not in owed for file in files.tolist()], np.bool_)
         return first + rows[: len(rows) if is_plain.all() else is_plain.argmin()]
 
     def _order(
