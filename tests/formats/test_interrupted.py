@@ -7,22 +7,27 @@ import pytest
 
 from tests.formats.interrupted import write_raw
 from tests.support.clusters import Shell, move_to_free_ports
+from tests.support.expected_failures import need
 from tests.support.exports import tree
 from tests.support.sites import eventually
 
 
-@pytest.mark.parametrize("restored", [False, True], ids=["the cluster", "its backup"])
-def test_a_redo_a_delete_a_move_a_breaker_and_half_read_tasks_finish(
-    tmp_path, monkeypatch, restored
-):
+@pytest.mark.parametrize("how", ["the cluster", "its backup", "with kills"])
+def test_a_redo_a_delete_a_move_a_breaker_and_half_read_tasks_finish(tmp_path, monkeypatch, how):
     shutil.unpack_archive(Path(__file__).with_name("interrupted-0.5.zip"), tmp_path)
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("MENDED", "yes")
     carousel, raw = Shell(tmp_path), write_raw(tmp_path / "raw")
     move_to_free_ports(carousel)
-    if restored:
+    if how == "its backup":
         carousel("restore", "catalog.tar", "--yes")
-    with carousel.cluster():
+    with carousel.cluster() as local:
+        for node in ("c1", "s1") if how == "with kills" else ():
+            carousel("limit", "--drives", 1)
+            need(carousel.json("status", "joined")["open"])
+            local.kill(node)
+            local.start(node)
+            local.wait_ready()
         carousel("limit", "--lift")
         eventually(lambda: carousel.json("status", "tripped")["committed"], 120)
         carousel("wait", "bad", "moved", "sum", "tripped", "joined", "--timeout", "3m")

@@ -50,7 +50,8 @@ def test_the_rule_catches_blame_with_no_appeals_spared_hosts_or_invitations(monk
         pytest.param(431, marks=known("journal/bugs/retries-all-on-one-host.md")),
         *(pytest.param(seed, marks=BROKEN_HOST) for seed in (226, 262, 324)),
         pytest.param(257, marks=NEW_LEADER),
-        366,  # it no longer meets that bug, which depends on the order of the reads
+        317,  # these no longer meet that bug, which depends on the order of the reads
+        366,
     ],
 )
 def test_seeds_that_have_had_a_sound_task_held(seed):

@@ -3,8 +3,14 @@
 from collections import Counter
 from random import Random
 
+import numpy as np
+import pytest
 from msgspec.structs import force_setattr
 
+from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.evictions import Evictions
+from carousel.core.recall.steering.needs import Party
+from tests.trials.checks import Violation
 from tests.trials.trial import Trial
 
 TRAITS = ["split", "late", "crowd", "stalls"]
@@ -19,3 +25,28 @@ def with_the_choice(seed):
 
 def test_evictions_break_no_promise_under_faults():
     assert sum((with_the_choice(seed).run() for seed in range(8)), Counter())["evictions"]
+
+
+def ignores_started_tasks(patch):
+    patch.setattr(Evictions, "_can_wait", lambda _, need, files, tasks: np.ones(len(tasks), bool))
+
+
+def takes_every_file_for_a_loan(patch):
+    book = Books._book
+
+    def lending(books, file, sponsor, as_guest):
+        book(books, file, sponsor, as_guest)
+        books.lend(file, Party("nobody"))
+
+    patch.setattr(Books, "_book", lending)
+
+
+@pytest.mark.parametrize(
+    ("bug", "words"),
+    [(ignores_started_tasks, " lost "), (takes_every_file_for_a_loan, "no campaign is done")],
+)
+def test_a_wrong_eviction_is_caught(monkeypatch, bug, words):
+    bug(monkeypatch)
+    with pytest.raises(Violation, match=f"early delete: .*{words}"):
+        for seed in range(20):
+            with_the_choice(seed).run()

@@ -147,6 +147,23 @@ def test_new_nodes_get_the_rest_of_the_cap_once_all_that_had_a_share_are_written
     site.until(lambda: not any(it.used_bytes for it in site.nodes.storage.values() if it.alive))
 
 
+def test_a_large_new_file_waits_for_its_share_until_the_running_tasks_can_do_without():
+    site, large_bytes = Site(tidy(40), shares=(2, 2)), int(3.5 * FILE_BYTES)
+    for node in site.nodes.storage.values():
+        node.most_bytes = large_bytes
+    site.fail_over()
+    site.submit("fours", groups(range(40), 4))  # no split holds four files, and the large one too
+    large = inventory([9], [large_bytes]).set_column(0, "file", tidy(41)["file"][40:])
+    site._ask(site.engine.add_files, ("large", FileBatch(large)))
+    site.nodes.tape._positions = [*site.nodes.tape._positions, 0]
+    site.submit("large", each([40]), seconds=500)
+    site.finish("fours")
+    assert not site.reads[40]
+    site.until(lambda: site.reads[40])
+    assert shares(site) == [3.5, 0.5]
+    site.finish()
+
+
 @pytest.mark.parametrize("fail_over", [False, True])
 def test_a_task_that_a_correction_makes_too_large_raises_an_alarm_with_its_cure(fail_over):
     site = with_blobs(table := tidy(40), (6,))

@@ -7,7 +7,8 @@ import pytest
 
 from carousel.core.catalog.records import TaskState
 from carousel.protocol.commands import HoldCartridge
-from tests.support.scheduler import FOR_GOOD, Site, each, groups, inventory, tidy
+from tests.support.expected_failures import need
+from tests.support.scheduler import FILE_BYTES, FOR_GOOD, Site, each, groups, inventory, tidy
 
 FILES = 40  # of each campaign
 
@@ -125,7 +126,10 @@ def test_files_that_a_new_split_leaves_on_other_nodes_take_nothing_from_a_newcom
     site.submit("sharer", each(range(600)))
     site.wait(5_000)
     site.submit("new", each(range(600, 1_000)))
-    site.until(lambda: site.fates["new", "committed"] == 400, within_s=3_200)
+    ends_by, buffer = site.now + 3_200, site.engine.scheduler.buffer
+    site.until(lambda: max(buffer.shares) > 30 * FILE_BYTES or site.reads[600])
+    need(not site.reads[600] and site.fates["new", "committed"] < 200)
+    site.until(lambda: site.fates["new", "committed"] == 400, within_s=ends_by - site.now)
 
 
 def test_the_last_eighth_that_held_tasks_leave_lets_a_stranger_finish():

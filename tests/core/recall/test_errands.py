@@ -4,6 +4,7 @@ import pytest
 
 from carousel.core.catalog.records import GroupSet
 from carousel.protocol.commands import HoldCartridge, Limit, SetGroup
+from tests.support.expected_failures import need
 from tests.support.scheduler import READ_S, Site, each, inventory, tidy
 
 FILES, PER_CARTRIDGE, BUFFER = 6_000, 600, 640  # so a campaign of up to ten files is a request
@@ -118,11 +119,19 @@ def test_a_request_with_several_inputs_needs_no_plan_beside_a_large_one(fail_ove
     assert set(site.reads.values()) == {1}
 
 
-def test_requests_with_several_inputs_that_would_overfill_the_buffer_take_turns():
+@pytest.mark.parametrize("places", [4_000, 20], ids=["in the line", "queued"])
+def test_requests_with_several_inputs_that_would_overfill_the_buffer_take_turns(
+    monkeypatch, places
+):
+    monkeypatch.setattr("carousel.core.recall.steering.entrance.MAX_IN_LINE", places)
     site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,))
     site.command(Limit(drives=0))
     for number in range(150):
         site.submit(f"w{number}", [list(range(number, FILES, PER_CARTRIDGE))])
+    last = site.status("w149")
+    need(150 * FILES / PER_CARTRIDGE > BUFFER and site.engine.scheduler.queues.seats)
+    assert last.state == ("queued" if places == 20 else "running"), last.why
+    assert last.state == "running" or "all campaigns can finish" in last.why.message
     site.command(Limit(lift=True))
     site.finish()
     assert set(site.reads.values()) == {1}
@@ -194,10 +203,12 @@ def test_a_light_user_does_not_wait_for_the_late_requests_of_a_flood_in_his_grou
 
 @pytest.mark.parametrize("file", [0, 151], ids=["same cartridge", "another"])
 @pytest.mark.parametrize("fail_over", [False, True])
-def test_a_request_interrupts_a_visit_that_has_all_its_reads_on_order(file, fail_over):
+def test_a_request_interrupts_a_visit_that_has_all_its_reads_on_order(monkeypatch, file, fail_over):
+    monkeypatch.setattr("carousel.core.recall.steering.roster.REQUEST", 1 / 64)
     site = Site(tidy(152, 151), (5_000,), 1)
     site.submit("reco", each(range(1, 151)))
     site.until(lambda: len(site.reads) > 3)
+    need(site.reads.keys() | site.engine.scheduler.buffer.ordered.keys() == set(range(1, 151)))
     site.submit("one", [[file]])
     if fail_over:
         site.fail_over()

@@ -112,7 +112,8 @@ def test_a_group_with_a_held_task_gets_its_claims_back():
     assert site.reads.total() == FILES
 
 
-def test_a_parent_commits_though_its_step_cannot_be_booked_while_tape_is_away():
+@pytest.mark.parametrize("is_queued", [False, True], ids=["the same leader", "a new leader"])
+def test_a_parent_commits_whether_or_not_its_step_can_be_booked_while_tape_is_away(is_queued):
     site = Works(4, shares=(400, 400, 400))
     site.head("calib", seconds=1_000)
     site.step("reco", "calib", WHOLE)
@@ -121,9 +122,12 @@ def test_a_parent_commits_though_its_step_cannot_be_booked_while_tape_is_away():
     for node in site.nodes:
         if node.name == "tape":
             node.disconnect()
+            node.alive = False
+    if is_queued:
+        site.restart()
     site.wait(30)
     asked_at = site.now
-    is_queued = "tasks of reco are queued" in site.tell("calib", "retry", [0]).message
+    assert is_queued == ("tasks of reco are queued" in site.tell("calib", "retry", [0]).message)
     assert is_queued == (site.catalog.campaign("reco").state[0] == TaskState.DEFERRED)
     assert site.now < asked_at + 5
     site.wait(1_200)

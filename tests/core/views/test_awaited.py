@@ -11,9 +11,12 @@ from carousel.coordinator.survey import Survey
 from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Patterns
+from carousel.core.recall.report import Cause
+from carousel.core.recall.steering.needs import Refusal
 from carousel.protocol.commands import HoldCartridge, SetGroup, SetHook
 from carousel.protocol.worker import Ended, Report
 from tests.support.deliveries import Delivering
+from tests.support.expected_failures import need
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, Site, each, groups, task_table, tidy
 
@@ -261,6 +264,9 @@ def test_a_sharer_that_a_third_campaign_bars_will_read_nothing_on_a_site_at_rest
     site.step("skim", "reco", {"with_raw": True})
     site.head("other")
     site.wait(6_000)
+    needs = site.engine.scheduler.steering.books.needs
+    needs[2].refusal = Refusal(Cause.SHARER, needs[1])
+    need(site.status("other").why.blockers[0] == "skim")
     assert site.status("other").open and site.status("reco").ending == "held"
 
 
