@@ -105,9 +105,10 @@ class Room:
         return self._context.now < self.asked_at + MEMORY_DAYS * self._scale.day_s
 
     def note_request(self) -> None:
-        """The first request in a week cancels the early reads, which were booked without it."""
+        """The first request in a week cancels the early reads, if those alone pass their limit."""
         books = self._books
-        if not self.has_requests() and (early := books.guests.intersection(books.owed_on)):
+        early = [] if self.has_requests() else list(books.guests.intersection(books.owed_on))
+        if self._files.size[early].sum() > EARLY * self._scale.cap_bytes:
             books.unsure += books.drop_debts(early)
             self.overcounting = self._guarded.guard
         self.asked_at = self._context.now
