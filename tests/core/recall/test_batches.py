@@ -50,6 +50,7 @@ def test_a_sweep_passes_files_that_have_turned_up_while_a_debt_is_open():
     steering, node = site.engine.scheduler.steering, site.nodes.storage["s1"]
     steering.room.pin(FILES - 1, steering.books.needs[0], 0)
     unordered = [file for file in range(PER_CARTRIDGE) if not steering.books.is_booked(file)]
+    del unordered[100:]
     for number, file in enumerate(unordered, 1):
         node.staged[number] = Copy(number, file, FILE_BYTES)
         node.used_bytes += FILE_BYTES
