@@ -1,7 +1,7 @@
 """The scheduler's face to the engine: it routes events to its parts, and sets their order."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import AbstractContextManager
 from typing import Any
 
@@ -40,6 +40,7 @@ from carousel.protocol.status import CartridgeMap, Sample
 ROUNDS_PER_RUN = 4  # looks for stragglers, probes and the like, in the shortest typical run time
 # A round looks at every running campaign. Past so many, rounds take a few percent of the time.
 CROWD_CAMPAIGNS, ROUND_S_PER_CAMPAIGN = 128, 5e-4
+ROUND_PORTION = 2_048  # campaigns: with more, a round takes several steps
 MAX_TASKS_BY_NAME = 10_000  # a change to more is quicker to follow by going through the window
 
 
@@ -62,6 +63,7 @@ class Scheduler(Observed):
         )
         self._round_at, self._round_from = math.inf, context.now
         self._wanted_round_s = 0.0
+        self._round_left: Iterator[None] | None = None
         self._preemption_due = False
         context.presences.hurry(False)
         self._receivers: dict[type, Callable[[Peer, Any], None]] = {
@@ -148,8 +150,8 @@ class Scheduler(Observed):
             self._returned(kept)
         self._settle_failures()  # before dispatch, so that no hopeless task gets a slot
         self.queues.advance()
-        if context.now >= self._round_at:
-            self._round()
+        if context.now >= self._round_at or self._round_left:
+            self._go_on_with_round()
         self.mover.mirroring.advance()
         # Before the steering, whose limits count what is still waiting.
         self.dispatcher.advance(self.group_room.left_bytes())
@@ -626,17 +628,31 @@ class Scheduler(Observed):
             return min(round_s, idle_s)
         return round_s
 
-    def _round(self) -> None:
-        """The work that no single event calls for."""
-        self._round_at, self._preemption_due = math.inf, True
+    def _go_on_with_round(self) -> None:
+        """Do the whole round, or beside a crowd one part of it."""
+        self._round_left = self._round_left or self._round()
+        for _ in self._round_left:
+            if len(self.queues.running) > ROUND_PORTION:
+                self._context.wake(self._context.now)
+                return
+        self._round_left, self._preemption_due = None, True
+
+    def _round(self) -> Iterator[None]:
+        """Do the work that no single event calls for, and yield between its parts."""
+        self._round_at = math.inf
         least_s = self._context.durations.late_answer_s
         if self.workforce.has_deadlines:
             self.workforce.recount()
         if not self.awaits_workers:
             silence.review(self._context, self.queues, self.workforce, least_s)
         self.dispatcher.rebalance()
+        yield
         self.blame.review(tape_idle=not self.visits.reading)
-        for queue in list(self.queues.running.values()):
+        for number, queue in enumerate(list(self.queues.running.values())):
+            if number % ROUND_PORTION == 0:
+                yield
+            if queue.id not in self.queues.running:
+                continue
             queue.times.observe(self._context.now, len(queue.runs))
             if (queue.runs or queue.times.unseen) and not self.awaits_workers:
                 self.dispatcher.duplicate_stragglers(queue, least_s)
@@ -649,6 +665,9 @@ class Scheduler(Observed):
             self.queues.let_sleep(queue)
             if queue.id not in self.queues.running:
                 self.figures.stalls.pulse(queue)
+        yield
         self._review_stranded()
+        yield
         self.steering.slots.share()
+        yield
         self.figures.mark()

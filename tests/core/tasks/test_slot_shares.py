@@ -2,7 +2,9 @@
 
 import pytest
 
+from carousel.core import scheduler
 from carousel.core.tasks import dispatch, slot_shares
+from carousel.core.tasks.attempts import TaskQueue
 from carousel.protocol.commands import Amend, SetGroup, SetOwner, SettingsChange
 from tests.support.scheduler import Site, each, tidy
 
@@ -103,6 +105,19 @@ def test_a_newcomer_that_outranks_a_crowd_does_not_wait_for_its_next_line_up(mon
     site.wait(RUN_S)
     site.submit("urgent", each([0]), RUN_S, priority=1)
     site.until(lambda: "urgent" in site.ends, 5 * RUN_S)
+
+
+def test_a_round_beside_a_crowd_looks_at_every_campaign_over_several_steps(monkeypatch):
+    monkeypatch.setattr(scheduler, "ROUND_PORTION", 8)
+    site = Site(tidy(10), (1_000,), 1, {"grid": (1, 1)})
+    for number in range(30):
+        site.offer(f"a{number}", each([0]), RUN_S)
+    site.wait(RUN_S / 2)
+    steps, step = [[]], site.engine.step
+    monkeypatch.setattr(site.engine, "step", lambda now: steps.append([]) or step(now))
+    monkeypatch.setattr(TaskQueue, "review_cramped", lambda queue: steps[-1].append(queue.id))
+    site.wait(RUN_S / 4)
+    assert max(map(len, steps)) == 8 and len(set().union(*steps)) == 30
 
 
 def test_max_running_holds_and_can_be_amended():
