@@ -72,7 +72,7 @@ async def ways(tmp_path, network="127.0.0.0/8"):
 
     async def stage(url=None):
         copy = next(copies) if url is None else 1
-        source = library.source(url or to_library, "T1", "/a", None, has_ranges=True)
+        source = library.source(url or to_library, "T1", "/a", None)
         await rig.tape.pull(read_of(copy, DATA), source)
         return next(it for it in rig.buffer_files() if it.name.startswith(f"{copy}-")).read_bytes()
 

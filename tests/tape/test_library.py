@@ -18,7 +18,7 @@ from carousel.protocol.storage import Address, Directory
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.site import credentials
 from carousel.storage import pipe, ranges
-from carousel.tape import conditions, courier, library, server
+from carousel.tape import conditions, courier, library, recipe, server
 from carousel.tape.cartridge import CHUNK_BYTES, Shelf
 from tests.support.clusters import Shell
 from tests.support.sites import fake_leader, make_site, paused_node, running, until
@@ -300,8 +300,21 @@ async def test_generated_files_take_no_disk_and_arrive_over_tls_as_their_recipe_
 
 async def test_a_large_file_is_served_in_ranges(tmp_path, monkeypatch):
     monkeypatch.setattr(ranges, "LEAST_RANGE_BYTES", pages.PAGE_BYTES)
-    wanted, sending = [], server._sending
-    monkeypatch.setattr(server, "_sending", lambda *ask: wanted.append(ask[1]) or sending(*ask))
+    wanted, parse = [], server._wanted
+    monkeypatch.setattr(server, "_wanted", lambda *ask: wanted.append(ask[1]) or parse(*ask))
     async with rigged(*prepare(tmp_path, [LARGE, 2 * LARGE])) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
     assert len(set(wanted)) == 3 and {"", "bytes=0-2097151"} < set(wanted)
+
+
+async def test_a_range_of_a_generated_file_has_the_bytes_of_its_recipe(tmp_path):
+    config = LibraryConfig(time_scale=3_000)
+    site = make_site(tmp_path / "cluster", tape=config)
+    Shell(tmp_path)("library", "generate", 1, "40MB", "--dataset", "large")
+    name, label = pl.read_csv(site.folder / "large.csv").row(0)[:2]
+    async with server.servers(site, config) as servers, aiohttp.ClientSession() as session:
+        url, headers, *_ = servers.source(servers.urls[0], label, name, None)
+        for start, size in [(0, 5), (7_999_999, 9_000_000), (server.RECIPE_BYTES, 10)]:
+            wanted = {"Range": f"bytes={start}-{start + size - 1}"}
+            answer = await session.get(URL(url, encoded=True), headers=headers | wanted)
+            assert (answer.status, await answer.read()) == (206, recipe.content(name, size, start))

@@ -21,9 +21,10 @@ from carousel.tape.library_disk import LibraryDisk
 from carousel.tape.machine import Machine, damage, timing_of
 from carousel.tape.server import Servers
 
-# A drive runs this far ahead of its receivers, and then waits for them.
+# A drive runs this far ahead of its receivers, and then waits for them. A CTA tape server likewise
+# sends ten files at a time.
 DRIVE_BUFFER_BYTES = 32 * CHUNK_BYTES
-LEAST_BUFFER_FILES, MOST_BUFFER_FILES = 4, 2_048
+LEAST_BUFFER_FILES, MOST_BUFFER_FILES = 10, 2_048
 SHUN_S, SHUN_FILES = 30.0, 100  # a server that has failed counts as that busy, for that long
 _NOWHERE = Extent("", 0, 0, 0, 0, NO_CHECKSUM)  # on a cartridge whose mount will fail
 
@@ -191,9 +192,8 @@ class Library(Machine):
                 return await self._courier.deliver(read, damage(transfer.extent.read(), how))
             except Corrupt as error:
                 return ReadFailure(read.copy, "media", str(error))
-        is_stored = transfer.extent.recipe is None
         for server in sorted(self._servers.urls, key=self._load.__getitem__):
-            source = self._servers.source(server, transfer.cartridge, read.path, how, is_stored)
+            source = self._servers.source(server, transfer.cartridge, read.path, how)
             self._load[server] += 1
             try:
                 return await self._courier.deliver(read, source)

@@ -45,14 +45,12 @@ class Servers(NamedTuple):
     token: Callable[[], str]
     trust: Callable[[], wire.Trust]
 
-    def source(
-        self, url: str, label: str, name: str, how: str | None, has_ranges: bool = False
-    ) -> Source:
+    def source(self, url: str, label: str, name: str, how: str | None) -> Source:
         path = f"/{quote(label, safe='')}/{quote(name, safe='')}"
         headers = {"Authorization": f"Bearer {self.token()}"} | (
             {DAMAGE_HEADER: how} if how else {}
         )
-        return Source(url + path, headers, self.trust(), has_ranges=has_ranges and not how)
+        return Source(url + path, headers, self.trust(), has_ranges=not how)
 
 
 async def run(site: Site, name: str) -> None:
@@ -158,10 +156,17 @@ class _Server:
             if not (extent := self._find(words)):
                 return await self._refuse(line, "404 Not Found")
             how = headers.get(DAMAGE_HEADER)
-            if not how and extent.recipe is None:
-                send = _sending(extent, headers.get("range", ""), self._open(line, extent))
-                answer = [steps.open_file(extent.path), send]
-            elif not await errands.in_thread(line, partial(_send_made_up, line, extent, how)):
+            status, part = _wanted(extent, headers.get("range", ""))
+            if how:
+                send = partial(_send_damaged, line, extent, how)
+            elif extent.recipe is not None:
+                send = partial(_send, line, _head(status, len(part)), extent, part)
+            else:
+                head = _head(status + self._open(line, extent), len(part))
+                sending = steps.send_file(head, extent.offset + part.start, len(part))
+                answer = [steps.open_file(extent.path), sending]
+                continue
+            if not await errands.in_thread(line, send):
                 return
 
     def _open(self, line: Line, extent: Extent) -> str:
@@ -189,25 +194,21 @@ def _parse(request: bytes) -> tuple[list[str], dict[str, str]]:
     return first.split(), {name.lower(): value.strip() for name, _, value in fields}
 
 
-def _sending(extent: Extent, wanted: str, more_headers: str) -> steps.Step:
-    """Return the step that sends a file, or the range of it that is wanted."""
-    if (
-        not (found := _RANGE.fullmatch(wanted))
-        or not int(found[1]) <= int(found[2]) < extent.length
-    ):
-        head = _head(f"200 OK{more_headers}", extent.length)
-        return steps.send_file(head, extent.offset, extent.length)
+def _wanted(extent: Extent, header: str) -> tuple[str, range]:
+    """Return an answer's status, and the part of the file that a `Range` header asks for."""
+    found = _RANGE.fullmatch(header)
+    if not (found and int(found[1]) <= int(found[2]) < extent.length):
+        return "200 OK", range(extent.length)
     first, last = map(int, found.groups())
     status = f"206 Partial Content\r\nContent-Range: bytes {first}-{last}/{extent.length}"
-    head = _head(status + more_headers, last + 1 - first)
-    return steps.send_file(head, extent.offset + first, last + 1 - first)
+    return status, range(first, last + 1)
 
 
-def _send_made_up(line: Line, extent: Extent, how: str | None) -> bool:
-    """Send a recipe's file, or a damaged one. Say whether the line is fit for another request."""
-    sound_bytes = max(extent.length - 1, 0) // CHUNK_BYTES * CHUNK_BYTES if how else extent.length
-    end = damage(extent.read(sound_bytes), how) if how else b""
-    whole = _send(line, _head("200 OK", sound_bytes + len(end)), extent, sound_bytes)
+def _send_damaged(line: Line, extent: Extent, how: str) -> bool:
+    """Say whether the line is fit for another request."""
+    sound_bytes = max(extent.length - 1, 0) // CHUNK_BYTES * CHUNK_BYTES
+    end = damage(extent.read(sound_bytes), how)
+    whole = _send(line, _head("200 OK", sound_bytes + len(end)), extent, range(sound_bytes))
     if whole and end:
         line.sendall(end)
     return whole
@@ -217,15 +218,18 @@ def _head(status: str, length: int) -> bytes:
     return f"HTTP/1.1 {status}\r\nContent-Length: {length}\r\n\r\n".encode()
 
 
-def _send(line: Line, head: bytes, extent: Extent, size_bytes: int) -> bool:
+def _send(line: Line, head: bytes, extent: Extent, part: range) -> bool:
     if extent.recipe is None:
         with open(extent.path, "rb", buffering=0) as file:
-            return line.send_file(file.fileno(), extent.offset, size_bytes, head) == size_bytes
+            start = extent.offset + part.start
+            return line.send_file(file.fileno(), start, len(part), head) == len(part)
     line.sendall(head)
     # From a file in memory, since sending from one hands the interpreter lock over less often.
     with open(files.in_memory("recipe"), "wb") as file:
-        file.writelines(recipe.pieces(extent.recipe, min(size_bytes, RECIPE_BYTES)))
+        file.writelines(recipe.pieces(extent.recipe, min(part.stop, RECIPE_BYTES)))
         file.flush()
-        for start in range(0, size_bytes, RECIPE_BYTES):
-            line.send_file(file.fileno(), 0, min(size_bytes - start, RECIPE_BYTES))
+        at = part.start
+        while at < part.stop:
+            start = at % RECIPE_BYTES
+            at += line.send_file(file.fileno(), start, min(part.stop - at, RECIPE_BYTES - start))
     return True
