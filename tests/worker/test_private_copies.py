@@ -42,8 +42,8 @@ async def bench():
 @pytest.fixture
 def made(monkeypatch):
     """List the copies that are made."""
-    copies, copy = [], private_copies._copy
-    monkeypatch.setattr(private_copies, "_copy", lambda *work: copies.append(work) or copy(*work))
+    copies, watch = [], (kind := private_copies.PrivateCopies).watch
+    monkeypatch.setattr(kind, "watch", lambda *work: copies.append(work) or watch(*work))
     return copies
 
 

@@ -337,11 +337,18 @@ class CommandRunner:
         if shepherd.payloads.get(payload.campaign) != encoded:
             begin.payload = shepherd.payloads[payload.campaign] = encoded
 
-        async def ask(sources: list[orders.Source | None] | None) -> orders.Fetched:
-            self._send(job, shepherd, replace(begin, sources=sources, waits=True), storage)
+        async def fetched() -> orders.Fetched:
             if not isinstance(message := await shepherd.next(), orders.Fetched):
                 raise ChildProcessError("the command's shepherd has answered out of turn")
             return message
+
+        async def ask(sources: list[orders.Source | None] | None) -> orders.Fetched:
+            self._send(job, shepherd, replace(begin, sources=sources, waits=True), storage)
+            return await fetched()
+
+        async def copy(sources: list[orders.Source | None]) -> orders.Fetched:
+            shepherd.send(orders.Copy(sources))
+            return await fetched()
 
         if begin.terse and not sent and self._staging.is_simple(inputs):
             begin.sources = [self._staging.source(inputs[0], storage, payload.in_place)]
@@ -352,7 +359,7 @@ class CommandRunner:
             return shepherd
         lent = []
         if is_first:
-            lent = await self._staging.stage(job, begin.folder, storage, ask, holds)
+            lent = await self._staging.stage(job, begin.folder, storage, ask, copy, holds)
         else:
             await ask(None)
         if sent and self._sent and not (target := Path(begin.folder, "sent")).exists():

@@ -110,6 +110,12 @@ class Begin(_Message):
     followers: list[tuple[Attempt, str]] = []  # with their folders. They have the same source
 
 
+class Copy(_Message):
+    """While the attempt waits for `Supplied`, get these inputs too. The answer is a `Fetched`."""
+
+    sources: list[Source | None]
+
+
 class Supplied(_Message):
     lent: list[int] = []  # the places of the inputs that the worker wants back after the task
 
@@ -200,7 +206,7 @@ class Outcome(_Message):
     pickled: bytes
 
 
-ToShepherd = Setup | Order | Begin | Supplied | Go | Room | Store | ShowLog | Leave
+ToShepherd = Setup | Order | Begin | Copy | Supplied | Go | Room | Store | ShowLog | Leave
 ToWorker = Born | Fetched | Declined | LogEnd | Grown | Freed | Made | Ran | Put | Outcome
 
 _encode = msgspec.msgpack.Encoder().encode

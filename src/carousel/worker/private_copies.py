@@ -20,7 +20,6 @@ import logging
 import os
 import signal
 import time
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
@@ -33,8 +32,6 @@ from carousel.worker.orders import Source
 IDLE_S = 10.0  # after which a copy that no task has taken is removed
 REVIEW_S = 1.0  # so long may idle copies exceed the cache's free room
 TRUSTED_S = 30.0  # after which an untouched copy is summed again, to find rot
-# Of one file. The other tasks wait for a turn or for a copy that comes back, whichever is first.
-MADE_AT_ONCE = 2
 IN_MODIFY, IN_ATTRIB, IN_CLOSE_WRITE, IN_DONT_FOLLOW, IN_ONESHOT = 2, 4, 8, 1 << 25, 1 << 31
 UNTIL_TOUCHED = IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE | IN_DONT_FOLLOW | IN_ONESHOT
 
@@ -63,34 +60,26 @@ class PrivateCopies:
         self._free_bytes = free_bytes
         self._inotify = -1  # a user has few of these, so it is made only when needed
         self._idle: dict[str, list[PrivateCopy]] = {}  # by original, the longest idle first
-        self._making = Counter[str]()  # by original
-        self._changed = asyncio.Event()
         self._reviewing: asyncio.Task[None] | None = None
         self._has_warned = False
 
-    async def place(self, cached: Source, size_bytes: int, path: str) -> PrivateCopy | None:
-        """Put a sound copy of the cached file at `path`. Return None if none can be made."""
-        while (idle := self._idle.get(cached.path)) or self._making[cached.path] >= MADE_AT_ONCE:
-            if not idle:
-                await self._changed.wait()
-                continue
+    async def reuse(self, cached: Source, path: str) -> PrivateCopy | None:
+        """Move a sound idle copy of the cached file to `path`. Return None if there is none."""
+        while idle := self._idle.get(cached.path):
             copy = idle.pop()
             if not self._move_if_untouched(copy, copy.idle_path, path):
                 await in_thread(partial(_remove, [copy.idle_path]))
             elif time.monotonic() < copy.summed_at + TRUSTED_S:
                 return copy
-            elif await in_thread(partial(_is_sound, path, size_bytes, cached.adler32)):
+            elif await in_thread(partial(_is_sound, path, copy.size_bytes, cached.adler32)):
                 copy.summed_at = time.monotonic()
                 return copy
-        self._making[cached.path] += 1
-        try:
-            if not await in_thread(partial(_copy, cached, size_bytes, path)):
-                return None
-        finally:
-            self._making -= Counter([cached.path])
-            self._wake()
-        watch, written_ns = self._watch(path), os.stat(path).st_mtime_ns
-        return PrivateCopy(cached.path, size_bytes, watch, written_ns, time.monotonic())
+        return None
+
+    def watch(self, cached: Source, path: str) -> PrivateCopy:
+        """Begin to watch a copy that has just been made and summed, and that no task has seen."""
+        watch, found = self._watch(path), os.stat(path)
+        return PrivateCopy(cached.path, found.st_size, watch, found.st_mtime_ns, time.monotonic())
 
     def take_back(self, copy: PrivateCopy, path: str) -> None:
         """Keep the copy for another task if it lies untouched at `path`. Otherwise leave it."""
@@ -98,7 +87,6 @@ class PrivateCopies:
         if self._move_if_untouched(copy, path, copy.idle_path):
             self._idle.setdefault(copy.original, []).append(copy)
             self._reviewing = self._reviewing or asyncio.create_task(self._review())
-            self._wake()
 
     def close(self) -> None:
         if self._reviewing:
@@ -106,10 +94,6 @@ class PrivateCopies:
         if self._inotify >= 0:
             os.close(self._inotify)
             self._inotify = -1
-
-    def _wake(self) -> None:
-        self._changed.set()
-        self._changed.clear()
 
     def _watch(self, path: str) -> int:
         """Return the number of the file's watch. A watch that has ended never has it again."""
@@ -158,12 +142,6 @@ class PrivateCopies:
             if surplus:
                 await in_thread(partial(_remove, surplus))
         self._reviewing = None
-
-
-def _copy(cached: Source, size_bytes: int, path: str) -> bool:
-    with contextlib.suppress(OSError):
-        return streams.copy_over(Path(cached.path), Path(path)) == (size_bytes, cached.adler32)
-    return False
 
 
 def _is_sound(path: str, size_bytes: int, adler32: int | None) -> bool:

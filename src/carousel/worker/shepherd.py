@@ -250,8 +250,13 @@ class Shepherd:
         if not begin.sources:
             return []
         folder.lay_out(begin.folder, begin.attempt.inputs, values, begin.spare)
-        work = begin.attempt.inputs, begin.sources, values.inputs
-        if len(begin.sources) - begin.sources.count(None) < 2:
+        return self._get_all(begin.attempt.inputs, begin.sources, values)
+
+    def _get_all(
+        self, inputs: list[Input], sources: list[Source | None], values: Values
+    ) -> list[int | None]:
+        work = inputs, sources, values.inputs
+        if len(sources) - sources.count(None) < 2:
             return list(map(self._get, *work))
         with ThreadPoolExecutor(PARALLEL_FETCHES) as threads:
             return list(threads.map(self._get, *work))
@@ -267,6 +272,9 @@ class Shepherd:
                 go = message
             elif isinstance(message, orders.Supplied):
                 waits, self._lent = False, message.lent
+            elif isinstance(message, orders.Copy):
+                came = self._get_all(begin.attempt.inputs, message.sources, values)
+                self._tether.send(orders.Fetched([*values.inputs], came))
         return go
 
     def _get(self, wanted: Input, source: Source | None, path: str) -> int | None:

@@ -65,7 +65,13 @@ class Staging:
         return plain and wanted.size < WORTH_SHARING_BYTES and not self.cache.has(wanted)
 
     async def stage(
-        self, job: Job, folder: str, storage: StorageClient, ask: Ask, attempt_holds: AsyncExitStack
+        self,
+        job: Job,
+        folder: str,
+        storage: StorageClient,
+        ask: Ask,
+        copy: Ask,
+        attempt_holds: AsyncExitStack,
     ) -> list[int]:
         """Return once the inputs are in the attempt's folder, and no other attempt copies them.
 
@@ -100,13 +106,21 @@ class Staging:
             await supply(inputs, storage, fetched)
             return Source("", fetched.paths[0], fetched.adler32s[0])
 
-        async def lend(place: int) -> None:
-            wanted, path = inputs[place], paths[place]
-            if copy := await self.copies.place(lent[place], wanted.size, path):
-                attempt_holds.callback(self.copies.take_back, copy, handed_back(folder, place))
-            else:
-                self._reject(wanted, lent[place])
-                await storage.fetch_to(wanted, Path(path), INPUT_PATIENCE_S)
+        async def lend() -> None:
+            """The shepherd makes the copies that are lacking, since the worker has one lock."""
+            copies = {n: await self.copies.reuse(lent[n], paths[n]) for n in lent}
+            if lacking := {n: lent[n] for n, found in copies.items() if not found}:
+                sums = (await copy([*map(lacking.get, range(len(inputs)))])).adler32s
+                made = (n for n in lacking if sums[n] is not None)
+                copies |= {n: self.copies.watch(lent[n], paths[n]) for n in made}
+            for place, private in copies.items():
+                if private:
+                    returned = handed_back(folder, place)
+                    attempt_holds.callback(self.copies.take_back, private, returned)
+                else:
+                    self._reject(inputs[place], lent[place])
+            sums = [0 if copies.get(n, True) else None for n in range(len(inputs))]
+            await supply(inputs, storage, Fetched(paths, sums))
 
         async with AsyncExitStack() as holds:
             linked = {n for n, source in enumerate(sources) if source and source.in_place}
@@ -120,7 +134,7 @@ class Staging:
         if lent:
             job.fetched = True
             await _slot(job)  # or else each attempt that fetches ahead would need copies too
-            await for_each(list(lent), lend)
+            await lend()
         return list(lent)
 
     async def _follow_move(self, wanted: Input, storage: StorageClient) -> None:
