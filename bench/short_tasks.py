@@ -3,6 +3,9 @@
 
     short_tasks.py FOLDER [--files 20000] [--file-mb 0.5] [--payloads command] [--waits 1 64]
 
+With `--files 240 --file-mb 200` it is the job on large files. `--tapes` keeps the cartridges for
+the next run, and the payload `calibrated` adds three shared files of half that size to every task.
+
 Every output's SHA-256 in the catalog is compared with the expected one. The bytes are not
 fetched, as realjob.py's are. Prints a line for each payload: the files a second, and the
 CPU-ms that each kind of process spent on a file. `--waits` adds the time that a campaign of so many
@@ -32,11 +35,15 @@ import realjob
 from realjob import carousel
 
 from carousel.client import Client
+from carousel.config import LibraryConfig
 from carousel.protocol.commands import Limit
 
+SHELF = Path("cluster", LibraryConfig().path)
 FUNCTION = 'function = "job:{}"\nsend = ["job.py"]'
 PAYLOADS = {
     "command": f"command = {json.dumps(realjob.PAYLOAD)}",
+    "calibrated": f"command = {json.dumps(realjob.PAYLOAD).replace('{input}', '{input0}')}\n"
+    'inputs.shared = ["/calibrations/a", "/calibrations/b", "/calibrations/c"]',
     "script": "script = 'cat {input} | tail -c $(($(wc -c < {input}) / 10)) > {output}/tail'",
     "function": FUNCTION.format("tail"),
     "numpy": FUNCTION.format("with_numpy"),
@@ -82,7 +89,7 @@ def time_campaigns(client: Client, names: list[str], every_s: float) -> list[tup
     began, rows, ours = time.monotonic(), [], []
     client.command(Limit(drives=24))
     while not (ours and all(campaign.ended for campaign in ours)):
-        if time.monotonic() > began + 300:
+        if time.monotonic() > began + 120:
             sys.exit("the campaigns have not ended")
         time.sleep(every_s)
         status = client.status()
@@ -106,10 +113,8 @@ def middle(rows: list[tuple], files: int) -> str:
 def check(folder: Path, name: str, inputs: list[str], files: dict[str, tuple]) -> None:
     carousel(folder, "outputs", name, "--manifest", f"{name}.csv")
     with open(folder / f"{name}.csv") as manifest:
-        sums = [
-            (Path(row["inputs"].strip('["]')).name, row["sha256"])
-            for row in csv.DictReader(manifest)
-        ]
+        rows = csv.DictReader(manifest)
+        sums = [(Path(json.loads(row["inputs"])[0]).name, row["sha256"]) for row in rows]
     if sorted(sums) != [(file, files[file][1]) for file in inputs]:
         sys.exit(f"wrong outputs in {name}")
 
@@ -177,7 +182,8 @@ def job(
             parts[PARTS[kind]] += used_s
     costs = ", ".join(f"{x} {1e3 * used_s / len(files):.2f}" for x, used_s in sorted(parts.items()))
     total = f"{1e3 * kinds.total() / len(files):.1f} ms ({costs})"
-    rate = f"{len(files) / seconds:.0f} files/s"
+    gb = sum(size for size, *_ in files.values()) / 1e9
+    rate = f"{len(files) / seconds:.0f} files/s, {gb / seconds:.2f} GB/s"
     loops = ", ".join(
         f"{x} {max(s for (kind, _), s in threads.items() if kind == x) / seconds:.2f}"
         for x in realjob.KINDS
@@ -200,17 +206,34 @@ def waits(folder: Path, client: Client, payload: str, files: dict, count: int) -
     )
 
 
+def write_tapes(tapes: Path, options: argparse.Namespace) -> dict[str, list]:
+    """Lay the files out on cartridges, unless an earlier run has. Return their sizes and sums."""
+    if not (sums := tapes / "sums.json").exists():
+        (tapes / "calibrations").mkdir(parents=True)
+        mean_bytes, draw = options.file_mb * 1e6, random.Random(options.seed)
+        files = realjob.write_files(tapes / "raw", options.files * mean_bytes, mean_bytes, draw)
+        for name in "abc":
+            (tapes / "calibrations" / name).write_bytes(draw.randbytes(int(mean_bytes / 2)))
+        carousel(tapes, "init", "--drives", 24)
+        for dataset in ("raw", "calibrations"):
+            carousel(tapes, "library", "ingest", dataset)
+            realjob.remove_files(tapes / dataset)
+        sums.write_text(json.dumps(files))
+    return json.loads(sums.read_text())
+
+
 def run(folder: Path, options: argparse.Namespace) -> None:
-    mean_bytes, draw = options.file_mb * 1e6, random.Random(options.seed)
-    files = realjob.write_files(folder / "raw", options.files * mean_bytes, mean_bytes, draw)
-    cap = sum(size for size, *_ in files.values()) // 4
+    files = write_tapes(tapes := (options.tapes or folder / "tapes").resolve(), options)
+    cap = int(options.cap * sum(size for size, *_ in files.values()))
     site = ["--cap", f"{cap}B", "--storage", options.storage, "--slots", options.slots, "--tls"]
     site += ["--coordinators", options.coordinators]
     carousel(folder, "init", *site, "--drives", 24, "--time-scale", 1000, "--port", 0)
-    carousel(folder, "library", "ingest", "raw")
-    realjob.remove_files(folder / "raw")
+    if options.open_data:
+        realjob.open_data_channel(folder)
+    shutil.copytree(tapes / SHELF, folder / SHELF, copy_function=os.link, dirs_exist_ok=True)
     carousel(folder, "up")
-    carousel(folder, "inventory", "add", "cluster/raw.csv")
+    for dataset in ("raw", "calibrations"):
+        carousel(folder, "inventory", "add", tapes / f"cluster/{dataset}.csv")
     (folder / "job.py").write_text(realjob.FUNCTION + FUNCTIONS)
     (folder / "marks").mkdir()
     with Client(folder / "cluster") as client:
@@ -230,6 +253,9 @@ def main() -> None:
     parser.add_argument("--storage", type=int, default=6)
     parser.add_argument("--coordinators", type=int, default=3)
     parser.add_argument("--slots", type=int, default=32)
+    parser.add_argument("--tapes", type=Path, help="a folder on the same file system")
+    parser.add_argument("--cap", type=float, default=0.25, help="as a part of all the files")
+    parser.add_argument("--open-data", action="store_true")
     parser.add_argument("--waits", type=int, nargs="+", default=[], metavar="TASKS")
     parser.add_argument("--requests", action="store_true", help="time lone tasks during the job")
     parser.add_argument("--perf", help="a file for `perf record` of the last payload")
