@@ -21,7 +21,7 @@ from carousel.worker.folder import handed_back
 from carousel.worker.inputs import for_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job
 from carousel.worker.orders import Fetched, Source
-from carousel.worker.private_copies import PrivateCopies
+from carousel.worker.private_copies import PrivateCopies, PrivateCopy
 from carousel.worker.sharing import WORTH_SHARING_BYTES, SharedFetches
 
 OUT_OF_SIGHT_S = 60.0  # for which a node's copies are fetched, once one could not be read in place
@@ -106,22 +106,6 @@ class Staging:
             await supply(inputs, storage, fetched)
             return Source("", fetched.paths[0], fetched.adler32s[0])
 
-        async def lend() -> None:
-            """The shepherd makes the copies that are lacking, since the worker has one lock."""
-            copies = {n: await self.copies.reuse(lent[n], paths[n]) for n in lent}
-            if lacking := {n: lent[n] for n, found in copies.items() if not found}:
-                sums = (await copy([*map(lacking.get, range(len(inputs)))])).adler32s
-                made = (n for n in lacking if sums[n] is not None)
-                copies |= {n: self.copies.watch(lent[n], paths[n]) for n in made}
-            for place, private in copies.items():
-                if private:
-                    returned = handed_back(folder, place)
-                    attempt_holds.callback(self.copies.take_back, private, returned)
-                else:
-                    self._reject(inputs[place], lent[place])
-            sums = [0 if copies.get(n, True) else None for n in range(len(inputs))]
-            await supply(inputs, storage, Fetched(paths, sums))
-
         async with AsyncExitStack() as holds:
             linked = {n for n, source in enumerate(sources) if source and source.in_place}
             cached = {n for n, x in enumerate(inputs) if self.cache.has(x)}
@@ -134,8 +118,28 @@ class Staging:
         if lent:
             job.fetched = True
             await _slot(job)  # or else each attempt that fetches ahead would need copies too
-            await lend()
+            copies = await self._lend(lent, paths, copy)
+            for place, private in copies.items():
+                attempt_holds.callback(self.copies.take_back, private, handed_back(folder, place))
+            sums: list[int | None] = [0] * len(inputs)
+            for place in lent.keys() - copies.keys():
+                self._reject(inputs[place], lent[place])
+                sums[place] = None
+            await supply(inputs, storage, Fetched(paths, sums))
         return list(lent)
+
+    async def _lend(
+        self, cached: dict[int, Source], paths: list[str], copy: Ask
+    ) -> dict[int, PrivateCopy]:
+        """Put private copies at these places, and return the sound ones. The shepherd makes new
+        copies, since the worker's threads would wait for its one interpreter lock.
+        """
+        copies = {n: x for n in cached if (x := await self.copies.reuse(cached[n], paths[n]))}
+        if lacking := {n: source for n, source in cached.items() if n not in copies}:
+            sums = (await copy([*map(lacking.get, range(len(paths)))])).adler32s
+            made = (n for n in lacking if sums[n] is not None)
+            copies |= {n: self.copies.watch(cached[n], paths[n]) for n in made}
+        return copies
 
     async def _follow_move(self, wanted: Input, storage: StorageClient) -> None:
         """Keep using a cached file whose copy has been replaced by one with the same checksum.
