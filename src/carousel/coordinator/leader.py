@@ -374,13 +374,19 @@ class Leader:
                 awaited.set_result(None)
             left_s = began + SLOW_APPEND_S - self.now()
             pause_s = min(len(data) * APPEND_PAUSE_S_PER_BYTE, MAX_APPEND_PAUSE_S, left_s)
-            if campaigns:  # the smallest append costs etcd and the witnesses as much as a large one
+            # The smallest append costs etcd and the witnesses as much as a large one. But the
+            # holder of a lease waits for each commit, and may have no other until then.
+            if campaigns and not any(map(self._has_leases, campaigns)):
                 pause_s = max(pause_s, began + pace.book(began) - self.now())
             if pause_s >= MIN_APPEND_PAUSE_S:
                 await asyncio.sleep(pause_s)
             for _ in range(TURNS_PER_ANSWER if awaited else 0):
                 await asyncio.sleep(0)  # so that they share the next append
             self._log_idle = True
+
+    def _has_leases(self, campaign: int) -> bool:
+        queue = self.engine.scheduler.queues.live.get(campaign)
+        return bool(queue and queue.external)
 
 
 def _is_long(assign: Assign) -> bool:
