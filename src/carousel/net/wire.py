@@ -58,6 +58,7 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
             delivery.OutputsDelivered,
             room.CopiesSynced,
             room.DiskRoom,
+            room.Intake,
             room.MirrorsHeld,
             storage.BarrierPassed,
             storage.CopyListing,

@@ -9,6 +9,13 @@ class DiskRoom(Message):
     buffer_bytes: int | None
 
 
+class Intake(Message):
+    """How the node's latest large files have come from tape."""
+
+    bytes_per_s: float  # while any was arriving
+    file_s: float  # in the mean
+
+
 class TakeCopy(Message):
     """Make `copy` from the one that the node `source` has. It ends in one Staged or Removed."""
 

@@ -92,7 +92,7 @@ class Buffer:
         self.folder = folder
         self._prefix = f"{folder.absolute()}{os.sep}"
         self._events = events
-        self._send = send
+        self.send = send
         self._loop = asyncio.get_running_loop()
         self._entries: dict[int, Entry] = {}
         self._table = CopyTable()
@@ -348,9 +348,9 @@ class Buffer:
         """Send the news, after the event log has it."""
         self._events.flush()
         if self._staged:
-            self._send(Staged(self._staged))
+            self.send(Staged(self._staged))
         if self._removed:
-            self._send(Removed(self._removed))
+            self.send(Removed(self._removed))
         self._staged, self._removed = [], []
 
     def put(self, copy: Copy, adler32: int, data: bytes, done: Done) -> None:

@@ -33,6 +33,7 @@ from carousel.protocol.base import NO_CHECKSUM
 from carousel.storage import disk, mounted, ranges, wire
 from carousel.storage.buffer import Buffer
 from carousel.storage.entry import Arrival, copy_of
+from carousel.storage.intake import IntakeMeter
 from carousel.storage.meter import Meter
 from carousel.storage.pins import OTHER_SETTINGS, PinBuffer
 from carousel.storage.trusts import Trusts
@@ -191,6 +192,7 @@ class Puller:
             threads.started()
         self.trusts = Trusts()
         self._pulls: set[_Pull] = set()
+        self._intake = IntakeMeter(buffer.send)
         self._lock = threading.Lock()  # guards the idle lines, and each pull's line and flags
         self._idle: dict[_Place, list[tuple[float, Line]]] = {}
         self._sweeping = self._loop.call_later(KEEP_S, self._sweep)
@@ -227,6 +229,7 @@ class Puller:
             pull.split()
             pull.download = self._loop.create_task(self._begin(pull, tls))
         self._pulls.add(pull)
+        self._intake.begin(pull, order.size)
 
     def drop(self, copy: int, asker: object) -> None:
         self._drop([p for p in self._pulls if p.asker is asker and p.order.copy == copy])
@@ -262,6 +265,7 @@ class Puller:
         self._pulls.remove(pull)
         if not pull.task:
             error = self._buffer.arrived(pull.arrival) or error
+        self._intake.end(pull, 0 if error else pull.order.size)
         if isinstance(error, OSError):
             error = disk.failure(error)
         if not isinstance(error, CarouselError | SourceBroke | None):

@@ -2,10 +2,13 @@
 
 import math
 
+from carousel.core.buffer.pacing import Pacing
 from carousel.core.buffer.store import Store
 from carousel.core.buffer.table import Index
 from carousel.core.context import Context
+from carousel.core.interface import Peer
 from carousel.protocol.listing import bytes_of
+from carousel.protocol.room import Intake
 
 
 class Room:
@@ -17,6 +20,7 @@ class Room:
         self.room_bytes = 0  # on the nodes that can take copies now
         self.shares: tuple[int, ...] = ()  # what plans may count on
         self.packing = False
+        self.pacing = Pacing()
         self._most_bytes = math.inf  # under the operator's limit, on the books of all nodes
         self._open: list[Store] = []
         self._turn = 0
@@ -77,6 +81,9 @@ class Room:
             return ()
         return sources[turn % len(sources)], sources[(turn + 1) % len(sources)]
 
+    def hear_intake(self, peer: Peer, intake: Intake) -> None:
+        self.pacing.hear(self.store(self._context.node_at[peer].facts.id), intake)
+
     def pack(self, packing: bool) -> None:
         """Put each copy on the fullest node that has room, which keeps the largest gaps whole."""
         self.packing = packing
@@ -94,8 +101,9 @@ class Room:
         stores = self._open
         if not stores or self.used_bytes + size > self._most_bytes:
             return None
-        self._turn = turn = (self._turn + 1) % len(stores)
-        store, other = stores[turn], stores[turn - 1]
+        due = self.pacing.due(stores)
+        self._turn = turn = (self._turn + 1) % len(due)
+        store, other = due[turn], due[turn - 1]
         if self.packing:
             store = min(
                 stores, key=lambda s: ((left := s.room_bytes - s.used_bytes - size) < 0, left)
@@ -109,6 +117,7 @@ class Room:
             store = max(stores, key=lambda store: store.room_bytes - store.used_bytes)
             if store.used_bytes + size > store.room_bytes:
                 return None
+        self.pacing.note(store, size, len(stores))
         return store
 
 
