@@ -13,6 +13,8 @@ from bench.timing import tables
 from carousel import eventlog
 from carousel.tape import journal
 
+HELD_FROM_S = 60  # by when the drive that read the calibrations has its own cartridge
+
 
 def _events(folder: Path) -> list[list]:
     return [
@@ -87,6 +89,14 @@ def _last(name: str, rows: pl.DataFrame, start: str, end: str) -> None:
     tables.table(head, [[node, *(f"{it:.1f}" for it in rest)] for node, *rest in shown])
 
 
+def _rates(verb: str, rows: pl.DataFrame, took_s: float) -> None:
+    """Print the rate at which files were staged, or were removed after their last commit."""
+    each = np.histogram(rows[verb], np.arange(0, took_s + 30, 30), weights=rows["size"])[0]
+    held = rows.filter(col(verb).is_between(HELD_FROM_S, HELD_FROM_S + 300))["size"].sum() / 300e9
+    print(f"GB/s {verb}, in each 30 s:", *(f"{it / 30e9:.2f}" for it in each), end=". ")
+    print(f"In the five minutes from {HELD_FROM_S} s: {held:.2f}")
+
+
 def report(records: Path) -> None:
     [plan], [job], [began] = (notes(records, kind) for kind in ("plan", "job", "began"))
     zero, machines, status = began["at"], notes(records, "machine"), notes(records, "status")
@@ -102,8 +112,9 @@ def report(records: Path) -> None:
         links[row["role"]] += row["received_per_s"] / 1e9
     print({role: f"bare TCP brings {rate:.1f} GB/s" for role, rate in links.items() if rate})
     firsts = staged.sort("staged").unique("file", keep="first")
-    each = np.histogram(firsts["staged"], np.arange(0, took_s + 30, 30), weights=firsts["size"])[0]
-    print("GB/s staged, in each 30 s:", *(f"{it / 30e9:.1f}" for it in each))
+    lasts = staged.sort("staged").unique("file", keep="last").drop_nulls("removed")
+    for verb, rows in (("staged", firsts), ("removed", lasts)):
+        _rates(verb, rows, took_s)
     print(f"{len(mounts)} mounts, {len(reads) / len(firsts):.3f} reads a file,", end=" ")
     print(f"{len(attempts)} attempts for {len(won)} tasks.")
     print("Killed:", [(it["name"], round(it["at"] - zero)) for it in notes(records, "kill")], "\n")

@@ -86,7 +86,7 @@ class Engine(Generic[S]):
             storage.Staged: self.scheduler.receive,
             storage.Removed: self.scheduler.receive,
             room.CopiesSynced: self.scheduler.receive,
-            room.Intake: self.scheduler.buffer.hear_intake,
+            room.Intake: self.scheduler.receive,
             room.MirrorsHeld: self.scheduler.receive,
             storage.MayUnlink: lambda peer, it: context.send(peer, storage.Unlink(it.turn)),
             storage.Restarting: lambda peer, _: context.presences.await_restart(peer),

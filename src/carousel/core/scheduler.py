@@ -73,6 +73,7 @@ class Scheduler(Observed):
             storage.Staged: self._staged,
             storage.Removed: self._removed,
             room.CopiesSynced: lambda peer, it: self.buffer.synced(self._store(peer), it),
+            room.Intake: lambda peer, it: self.buffer.pacing.hear(self._store(peer), it),
             room.MirrorsHeld: lambda p, it: self.mover.mirroring.told(self._store(p), p, it),
             storage.StorageHello: self._storage_hello,
             tape.TapeReport: self.visits.report,

@@ -6,9 +6,7 @@ from carousel.core.buffer.pacing import Pacing
 from carousel.core.buffer.store import Store
 from carousel.core.buffer.table import Index
 from carousel.core.context import Context
-from carousel.core.interface import Peer
 from carousel.protocol.listing import bytes_of
-from carousel.protocol.room import Intake
 
 
 class Room:
@@ -80,9 +78,6 @@ class Room:
         if not (sources := self.mirrored.get(copy)):
             return ()
         return sources[turn % len(sources)], sources[(turn + 1) % len(sources)]
-
-    def hear_intake(self, peer: Peer, intake: Intake) -> None:
-        self.pacing.hear(self.store(self._context.node_at[peer].facts.id), intake)
 
     def pack(self, packing: bool) -> None:
         """Put each copy on the fullest node that has room, which keeps the largest gaps whole."""
