@@ -45,7 +45,7 @@ import players
 
 TICK_S, TICKS_PER_STEP = relay.GATHER_S, 2
 encode = msgspec.msgpack.Encoder().encode
-decode = wire.decoder(wire.protocol_messages()).decode
+decode = wire.Decoder(wire.protocol_messages()).decode
 
 
 class Link:

@@ -56,7 +56,7 @@ def test_no_package_imports_from_a_later_layer():
         used = {name.split(".")[1] for name in imported(tree) if name.startswith("carousel.")}
         upwards += [
             f"{path.relative_to(ROOT)} imports {name}"
-            for name in used - {"__version__"}
+            for name in used - {"release"}
             if LAYERS.index(name) > LAYERS.index(mine)
         ]
     assert upwards == []

@@ -10,7 +10,7 @@ import re
 from dataclasses import dataclass, field
 from functools import cache
 
-from tests.formats.schemas import Shapes
+Shapes = dict[str, list[str]]
 
 HEADER = re.compile(r"(array|map) with the tag (.*)")
 FIELD = re.compile(r"(\w+): (.*?)( = .*)?")

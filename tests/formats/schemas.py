@@ -1,7 +1,8 @@
 """Pin what a release stores and says: python -m tests.formats.schemas
 
-Run it as the last step of a release, once pyproject.toml has the new version. After that, a change
-to what is stored needs a new `files.FORMAT`, and any change needs a new `protocol.VERSION`.
+Run it as the last step of a release, once pyproject.toml has the new version. After that, shapes
+may only grow, as growth.py says. Any other change needs a new `protocol.VERSION`, and a new
+`files.FORMAT` too if the shape is stored. An upgrade then takes a stop.
 
 Every declared shape counts unless PRIVATE names it, so a new module cannot be forgotten. A change
 of meaning that keeps its shape is not seen.
@@ -20,6 +21,9 @@ from msgspec import inspect
 
 import carousel
 from carousel import files, protocol
+from carousel.protocol import levels
+from tests.formats import growth
+from tests.formats.readable import Shapes
 
 PINS = Path(__file__).with_name("released")
 # These never pass from one release to another, are another system's, or have their own version.
@@ -37,8 +41,6 @@ SENT = (
     "storage.pipe.", "storage.wire.",
 )  # fmt: skip
 NUMBERS = {"stored": "files.FORMAT", "sent": "protocol.VERSION"}
-
-Shapes = dict[str, list[str]]
 
 
 def spell(kind: object, shapes: Shapes) -> str:
@@ -84,6 +86,11 @@ def add(name: str, value: object, shapes: Shapes) -> None:
         shapes[name] = [" ".join(it.split()) for it in value.split(";")]
 
 
+def _named(name: str) -> type:
+    found = pkgutil.resolve_name(f"carousel.{name}")
+    return found if isinstance(found, type) else object
+
+
 def current() -> dict:
     stored: Shapes = {}
     sent: Shapes = {}
@@ -93,7 +100,20 @@ def current() -> dict:
             for name, value in vars(importlib.import_module(found.name)).items():
                 add(prefix + name, value, sent if prefix.startswith(SENT) else stored)
     sent = {name: lines for name, lines in sent.items() if name not in stored}
+    structs = {
+        name: kind for name in stored | sent if issubclass(kind := _named(name), msgspec.Struct)
+    }
+    marks = {
+        name: it.since for name, it in structs.items() if type(getattr(it, "since", None)) is int
+    }
+    for name, kind in structs.items():
+        marks |= {f"{name}.{key}": level for key, (level, _) in levels.marked_fields(kind).items()}
     return {
+        "level": levels.LEVEL,
+        "since": marks,
+        "strict": [
+            name for name, it in structs.items() if it.__struct_config__.forbid_unknown_fields
+        ],
         "versions": {"stored": files.FORMAT, "sent": protocol.VERSION},
         "stored": stored,
         "sent": sent,
@@ -113,7 +133,7 @@ def unversioned(pinned: dict, now: dict) -> dict[str, list[str]]:
     found = {}
     for kind, number in NUMBERS.items():
         old, new = (one["stored"] | one[kind] for one in (pinned, now))
-        changed = sorted(name for name in old | new if old.get(name) != new.get(name))
+        changed = sorted(name for name in old | new if growth.breaks(pinned, now, name))
         if changed and now["versions"][kind] <= pinned["versions"][kind]:
             found[number] = changed
     return found

@@ -2,11 +2,8 @@
 
 import json
 
-import msgspec
 import pytest
 
-from carousel.core.catalog.records import attempts as records
-from carousel.protocol import worker
 from tests.formats import schemas
 
 
@@ -20,22 +17,36 @@ def test_no_shape_differs_from_a_release_with_the_same_version(pin):
     assert schemas.unversioned(json.loads(pin.read_text()), schemas.current()) == {}
 
 
+BOTH = {"files.FORMAT", "protocol.VERSION"}
+RECORD, HELLO = "core.catalog.records.attempts.Committed", "protocol.worker.WorkerHello"
+SPEC = "protocol.commands.CampaignSpec"
+
+
 @pytest.mark.parametrize(
-    ("module", "name", "numbers"),
+    ("name", "change", "is_marked", "numbers"),
     [
-        (records, "Committed", {"files.FORMAT", "protocol.VERSION"}),
-        (records, "Novel", {"files.FORMAT", "protocol.VERSION"}),
-        (worker, "Novel", {"protocol.VERSION"}),
+        (HELLO, lambda lines: [*lines, "zone: Str = ''"], False, set()),
+        (HELLO, lambda lines: [*lines, "zone: Str"], False, {"protocol.VERSION"}),
+        (
+            HELLO,
+            lambda lines: [lines[0], "zone: Str = ''", *lines[1:]],
+            False,
+            {"protocol.VERSION"},
+        ),
+        (HELLO, lambda lines: lines[:-1], False, {"protocol.VERSION"}),
+        (RECORD, lambda lines: [*lines, "zone: Str = ''"], True, set()),
+        (RECORD, lambda lines: [*lines, "zone: Str = ''"], False, BOTH),
+        (RECORD, lambda lines: lines[:-1], True, BOTH),
+        (SPEC, lambda lines: [*lines, "zone: Str = UNSET"], True, set()),
+        (SPEC, lambda lines: [*lines, "zone: Str = ''"], True, BOTH),
     ],
 )
-def test_a_change_asks_for_the_numbers_that_it_needs(monkeypatch, module, name, numbers):
-    pinned = schemas.current()
-    if name == "Novel":
-        novel = msgspec.defstruct(name, [("size", int)], module=module.__name__)
-        monkeypatch.setattr(module, name, novel, raising=False)
-    else:
-        pinned["stored"][f"core.catalog.records.attempts.{name}"].pop()
-    now = schemas.current()
+def test_a_change_asks_for_the_numbers_that_it_needs(name, change, is_marked, numbers):
+    pinned, now = schemas.current(), schemas.current()
+    shapes = now["stored" if name in now["stored"] else "sent"]
+    shapes[name] = change(shapes[name])
+    if is_marked:
+        now["level"] = now["since"][f"{name}.zone"] = pinned["level"] + 1
     assert schemas.unversioned(pinned, now).keys() == numbers
     now["versions"] = {kind: version + 1 for kind, version in now["versions"].items()}
     assert schemas.unversioned(pinned, now) == {}

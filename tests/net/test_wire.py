@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.net import wire
+from carousel.protocol import worker
 from carousel.protocol.worker import Ended, OutputFile, Report, Result
 
 RESULT = Result(1, 0, 0, 1, 1.0, 3, bytes(32), [OutputFile("out", 3)], [])
@@ -12,7 +13,7 @@ ENDED = Ended(1, 0, 0, 1, 1.0, "failed")
 
 
 def through_the_link(report: Report) -> list:
-    return wire.decoder([Report]).decode(msgspec.msgpack.encode([report]))
+    return wire.Decoder([Report]).decode(msgspec.msgpack.encode([report]))
 
 
 @pytest.mark.parametrize(
@@ -31,3 +32,11 @@ def test_a_report_with_an_impossible_number_is_refused(report):
     assert through_the_link(good) == [good]
     with pytest.raises(msgspec.ValidationError):
         through_the_link(report)
+
+
+def test_a_later_releases_message_is_left_out_and_a_forbidden_one_is_not():
+    decoder, encode = wire.Decoder([worker.AskLog]), msgspec.msgpack.encode
+    frame = encode([["Novel", 1], ["AskLog", 7, "an added field"]])
+    assert decoder.decode(frame) == [worker.AskLog(7)]
+    with pytest.raises(msgspec.ValidationError):
+        decoder.decode(encode([["Novel", 1], ["WorkerHello"]]))

@@ -9,16 +9,14 @@ from typing import Annotated, Any
 import typer
 from typer.core import TyperGroup
 
-from carousel import cli
+from carousel import cli, release
 from carousel.cli import common, reasons
 from carousel.errors import BadInput, CarouselError
 
 
 def _show_version(wanted: bool) -> None:
     if wanted:
-        from importlib.metadata import version
-
-        common.say(f"carousel {version('tape-carousel')}")
+        common.say(f"carousel {release()}")
         raise typer.Exit
 
 

@@ -165,6 +165,7 @@ class Client:
     usage = _blocking(AsyncClient.usage)
     capacity = _blocking(AsyncClient.capacity)
     node_reports = _blocking(AsyncClient.node_reports)
+    upgrade_status = _blocking(AsyncClient.upgrade_status)
     people = _blocking(AsyncClient.people)
     decisions = _blocking(AsyncClient.decisions)
     hooks = _blocking(AsyncClient.hooks)

@@ -47,7 +47,14 @@ from carousel.protocol.commands import (
     PersonRole,
 )
 from carousel.protocol.delivery import ManifestPage
-from carousel.protocol.operation import CAPACITY_PATH, REPORTS_PATH, Capacity, NodeReport
+from carousel.protocol.operation import (
+    CAPACITY_PATH,
+    REPORTS_PATH,
+    UPGRADE_PATH,
+    Capacity,
+    NodeReport,
+    Upgrade,
+)
 from carousel.protocol.paths import DEFAULT_PATH
 from carousel.protocol.people import (
     Decision,
@@ -240,6 +247,9 @@ class AsyncClient(Requests):
     async def node_reports(self) -> list[NodeReport]:
         """How each coordinator, storage node and tape service that is up was started."""
         return await self._get(REPORTS_PATH, list[NodeReport])
+
+    async def upgrade_status(self) -> Upgrade:
+        return await self._get(UPGRADE_PATH, Upgrade)
 
     async def people(self) -> list[Person]:
         return await self._get("/v1/people", list[Person])

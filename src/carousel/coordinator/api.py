@@ -33,6 +33,7 @@ from carousel.coordinator import (
     tables,
     task_logs,
     trials,
+    upgrade,
 )
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
@@ -45,7 +46,7 @@ from carousel.net import http, hub, search, wire
 from carousel.net.forward import forward
 from carousel.net.relay import Relay
 from carousel.net.security import Access, Identity
-from carousel.protocol import attachments
+from carousel.protocol import attachments, levels
 from carousel.protocol.api import (
     DeliveriesQuery,
     InventoryQuery,
@@ -54,9 +55,15 @@ from carousel.protocol.api import (
     Submission,
     Upload,
 )
-from carousel.protocol.commands import AnyCommand, SetHook
+from carousel.protocol.commands import AnyCommand, FinishUpgrade, SetHook
 from carousel.protocol.delivery import ManifestPage
-from carousel.protocol.operation import CAPACITY_PATH, REPORTS_PATH, Capacity, NodeReport
+from carousel.protocol.operation import (
+    CAPACITY_PATH,
+    REPORTS_PATH,
+    UPGRADE_PATH,
+    Capacity,
+    NodeReport,
+)
 from carousel.protocol.people import SESSION_PATH
 from carousel.protocol.status import CampaignQuery, CoordinatorStatus
 from carousel.waits import first
@@ -158,6 +165,7 @@ class Api:
             SESSION_PATH: _confirmed(login.session),
             CAPACITY_PATH: _confirmed(_capacity),
             REPORTS_PATH: self._reports,
+            UPGRADE_PATH: self._upgrade,
             "/v1/uploads/{id}": _download,
         }
         writes: dict[str, Handler] = {
@@ -166,7 +174,7 @@ class Api:
             "/v1/inventory": _inventory,
             "/v1/campaigns": _submit,
             "/v1/plan": _droppable(_confirmed(_plan)),
-            "/v1/commands": _command,
+            "/v1/commands": partial(_command, self._host.watch),
             "/v1/audit": _droppable(_audit),
         }
         return [
@@ -288,6 +296,9 @@ class Api:
 
     async def _reports(self, leading: LeaderContext, request: web.Request) -> object:
         return self._host.watch.reports.fresh()
+
+    async def _upgrade(self, leading: LeaderContext, request: web.Request) -> object:
+        return upgrade.status(leading, self._host.watch.reports.fresh())
 
     async def _metrics(self, request: web.Request) -> web.Response:
         host = self._host
@@ -517,6 +528,7 @@ async def _inventory(leading: LeaderContext, request: web.Request) -> object:
 
 async def _submit(leading: LeaderContext, request: web.Request) -> object:
     body = await _body(request, Submission | list[Submission])
+    levels.require_usable(body, leading.catalog.site.level)
     bounds.check_submissions(given := body if isinstance(body, list) else [body], leading.catalog)
     if given[0].sample:
         spec = access.within_priority(request, leading.catalog, given[0].spec)
@@ -556,8 +568,11 @@ def _uploaded(leading: LeaderContext, submission: Submission) -> Iterator[Submis
             yield msgspec.structs.replace(submission, upload=path.name, table=b"")
 
 
-async def _command(leading: LeaderContext, request: web.Request) -> object:
+async def _command(watch: Watch, leading: LeaderContext, request: web.Request) -> object:
     bounds.check_command(command := await _body(request, AnyCommand))
+    levels.require_usable(command, leading.catalog.site.level)
+    if isinstance(command, FinishUpgrade):
+        upgrade.require_all_upgraded(await watch.ask_others())
     check = partial(access.check_command, request, leading.catalog, leading.site, command)
     await calls.begin(leading, request, access.command_signature(request, command), check)
     if isinstance(command, SetHook):

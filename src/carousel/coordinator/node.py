@@ -46,6 +46,7 @@ from carousel.net import health, http, process, search, security, wire
 from carousel.net.relay import Relay
 from carousel.net.relay_processes import RelayProcesses
 from carousel.net.security import Identity
+from carousel.protocol import levels
 from carousel.protocol.status import CoordinatorStatus
 from carousel.waits import first
 from carousel.web import page
@@ -90,6 +91,7 @@ class Coordinator:
             sequence=self._replica.sequence,
             detail=waiting or "",
             handicap=self.log.handicap(),
+            level=levels.LEVEL,
         )
 
     def is_ready(self) -> bool:

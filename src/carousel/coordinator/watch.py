@@ -26,6 +26,7 @@ from carousel.core.views import peers
 from carousel.errors import CarouselError
 from carousel.net import fair_clock, http
 from carousel.protocol.alarms import Alarm
+from carousel.protocol.levels import LEVEL
 from carousel.protocol.status import (
     CampaignQuery,
     CampaignStatus,
@@ -149,7 +150,8 @@ class Watch:
                 node.state = "drained"
         _keep_needed_witnesses(status, self._site.cluster.witnesses)
         status.add_alarms(_unspread_witnesses(status, self._site.cluster.witnesses))
-        me = CoordinatorStatus(name=self._name, role="leader", sequence=leader.replica.sequence)
+        sequence = leader.replica.sequence
+        me = CoordinatorStatus(name=self._name, role="leader", sequence=sequence, level=LEVEL)
         # One that led when it was last polled has been deposed since, and may well be dead.
         deposed = {x.name for x in self._others.values() if x.role == "leader"}
         others = [
@@ -192,8 +194,7 @@ class Watch:
 
     async def poll_others(self) -> None:
         while True:
-            others = [node for node in self._site.cluster.coordinator if node.name != self._name]
-            found = await asyncio.gather(*map(self._member, others))
+            found = await self.ask_others()
             self._others = {row.name: row for row in found}
             if any(row.role == "leader" for row in found):
                 self._led_at = time.time()
@@ -203,6 +204,10 @@ class Watch:
                 if row.role == "follower"
             }
             await asyncio.sleep(POLL_S)
+
+    async def ask_others(self) -> list[CoordinatorStatus]:
+        others = [node for node in self._site.cluster.coordinator if node.name != self._name]
+        return await asyncio.gather(*map(self._member, others))
 
     def leaders_sequence(self) -> int | None:
         """Return how far the log had got at the last poll, if another coordinator led then."""

@@ -17,6 +17,7 @@ from carousel.core.peers.node import LiveNode, Wait
 from carousel.core.peers.presence import Presence, Presences, State
 from carousel.core.timers import Timers
 from carousel.errors import CarouselError
+from carousel.protocol import levels
 from carousel.protocol.alarms import Alarm, AlarmKey, AlarmKind
 from carousel.protocol.base import Message, first_id
 from carousel.protocol.commands import CampaignSpec
@@ -165,6 +166,7 @@ class Context:
 
     def record(self, record: r.Record) -> None:
         """Apply it now. Whatever is sent with `send` from here on waits until it is durable."""
+        levels.require_usable(record, self.catalog.site.level)
         unclaimed = self.catalog.apply(record)
         self.ready.records.append(record)
         if isinstance(record, r.CapSet | r.PoolAdded):

@@ -22,7 +22,7 @@ Socket = aiohttp.ClientWebSocketResponse[bool]
 OPEN_TIMEOUT_S = 3
 CLOSE_TIMEOUT_S = 0.1
 
-_DECODER = wire.decoder(wire.protocol_messages())
+_DECODER = wire.Decoder(wire.protocol_messages())
 
 
 async def dial(

@@ -18,8 +18,8 @@ LINK_ROLES: tuple[Role, ...] = ("worker", "node")
 HEARTBEAT_TICKS = 2
 SILENT_TICKS = round(SILENT_S / wire.TICK_S)
 
-_ANY = wire.decoder(wire.protocol_messages())
-_AFTER_HELLO = {hello: wire.decoder(kinds) for hello, (_, kinds) in wire.SPEAKERS.items()}
+_ANY = wire.Decoder(wire.protocol_messages())
+_AFTER_HELLO = {hello: wire.Decoder(kinds) for hello, (_, kinds) in wire.SPEAKERS.items()}
 
 
 def leader_header(site: Site, leader: str | None) -> dict[str, str]:

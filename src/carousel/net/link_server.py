@@ -32,7 +32,7 @@ class Connection:
     transport: asyncio.Transport
     outbox: wire.Outbox
     role: Role
-    decoder: msgspec.msgpack.Decoder[list[Message]]
+    decoder: wire.Decoder
     detoured: bool  # it comes through a follower
     screen: Screen | None
     silent_ticks: int = 0
@@ -41,7 +41,7 @@ class Connection:
 class LinkServer(ABC):
     """Accepts links, reads their frames, and closes those that stay silent for a lease."""
 
-    def __init__(self, site: Site, decoder: msgspec.msgpack.Decoder[list[Message]]) -> None:
+    def __init__(self, site: Site, decoder: wire.Decoder) -> None:
         self._site, self._first_decoder = site, decoder
         self._lease_ticks = site.cluster.timers.link_lease_s / wire.TICK_S
         self._connections: dict[Peer, Connection] = {}

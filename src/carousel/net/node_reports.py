@@ -16,10 +16,11 @@ from typing import Any, NoReturn
 import aiohttp
 import msgspec
 
-from carousel import waits
+from carousel import release, waits
 from carousel.config import FILE_NAME, Cluster, Site
 from carousel.errors import CarouselError
 from carousel.net import http
+from carousel.protocol import levels
 from carousel.protocol.operation import REPORTS_PATH, Capacity, NodeReport
 
 LOOK_EVERY_S = 2
@@ -88,7 +89,7 @@ async def reporting(site: Site, name: str, node: Coroutine[Any, Any, object]) ->
 
 class _Reporter:
     def __init__(self, site: Site, name: str) -> None:
-        self._site, self._name = site, name
+        self._site, self._name, self._release = site, name, release()
         self._settings, self._pools = settings_of(site.cluster, name), set(site.cluster.pools)
         self._sent: dict[str, tuple[NodeReport, float]] = {}  # by coordinator's URL
 
@@ -116,6 +117,8 @@ class _Reporter:
             edited_at=0 if site.unreadable else (site.folder / FILE_NAME).stat().st_mtime,
             cap_bytes=written.cap_bytes,
             pools=written.pools,
+            release=self._release,
+            level=levels.LEVEL,
         )
 
     async def _send(self, session: aiohttp.ClientSession, url: str, report: NodeReport) -> None:

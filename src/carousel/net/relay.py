@@ -39,7 +39,7 @@ GATHER_S = 0.02  # for which workers' messages are collected into one frame
 FEW_WORKERS = 32  # on one relay: their messages are passed on at once
 
 _encode = msgspec.msgpack.Encoder().encode
-_FROM_WORKER = wire.decoder(get_args(m.FromWorker))
+_FROM_WORKER = wire.Decoder(get_args(m.FromWorker))
 
 
 class Relay(LinkServer):

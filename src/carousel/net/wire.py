@@ -96,9 +96,25 @@ def beat_s(site: Site, workers: int) -> float:
     return min(relay.beat_s(workers), site.cluster.timers.link_lease_s / HEARTBEATS_PER_LEASE)
 
 
-def decoder(kinds: Iterable[type[Message]]) -> msgspec.msgpack.Decoder[list[Message]]:
-    union = functools.reduce(operator.or_, kinds)
-    return msgspec.msgpack.Decoder(list[union])  # type: ignore[valid-type]
+class Decoder:
+    """Reads frames of these kinds of message. A kind that only a later release has is left out."""
+
+    def __init__(self, kinds: Iterable[type[Message]]) -> None:
+        union = functools.reduce(operator.or_, kinds)
+        self._frame = msgspec.msgpack.Decoder(list[union])  # type: ignore[valid-type]
+
+    def decode(self, frame: bytes) -> list[Message]:
+        try:
+            return self._frame.decode(frame)
+        except msgspec.ValidationError:
+            known = {kind.__name__ for kind in protocol_messages()}
+            parts = msgspec.msgpack.decode(frame, type=list[msgspec.Raw])
+            kept = [it for it in parts if msgspec.msgpack.decode(it, type=_Tagged).tag in known]
+            return self._frame.decode(_encode(kept))
+
+
+class _Tagged(msgspec.Struct, array_like=True):
+    tag: str
 
 
 def protocol_messages() -> list[type[Message]]:

@@ -260,6 +260,10 @@ class SetCap(Command, frozen=True, kw_only=True):
     cap_bytes: Annotated[int, Meta(ge=1, le=2**62)]
 
 
+class FinishUpgrade(Command, frozen=True, kw_only=True):
+    """Raise the catalog's level to that of the coordinators' release."""
+
+
 class AddPool(Command, frozen=True, kw_only=True):
     name: Name
 
@@ -382,7 +386,7 @@ class TestHook(Command, frozen=True, kw_only=True):
 
 AnyCommand = (
     ChangeCampaign | ChangeTasks | Amend | Limit | HoldCartridge | DrainWorker | ChangeNode | Redo
-    | Approve | DeleteOutputs | Collect | SetGroup | RemoveGroup | SetCap | AddPool
+    | Approve | DeleteOutputs | Collect | SetGroup | RemoveGroup | SetCap | AddPool | FinishUpgrade
     | IssueToken | RevokeToken | SetOwner | SetHook | RemoveHook | TestHook
 )  # fmt: skip
 

@@ -8,6 +8,7 @@ from carousel.protocol.status import View
 
 REPORTS_PATH = "/v1/nodes"
 CAPACITY_PATH = "/v1/capacity"
+UPGRADE_PATH = "/v1/upgrade"
 
 Text = Annotated[str, Meta(max_length=4_000)]
 
@@ -22,6 +23,14 @@ class NodeReport(View, kw_only=True):
     edited_at: float = 0  # this and the next two are as in its cluster.toml now
     cap_bytes: int = 0
     pools: list[str] = []
+    release: Text = ""
+    level: int = 0  # the highest of the catalog that its release reads
+
+
+class Upgrade(View, kw_only=True):
+    level: int  # of the catalog
+    nodes: list[NodeReport]  # those that are up
+    workers: dict[str, int]  # how many run each release
 
 
 class Capacity(View, kw_only=True):

@@ -303,6 +303,7 @@ class CoordinatorStatus(View, kw_only=True):
     sequence: int
     detail: str = ""  # what a waiting one waits for
     handicap: str = ""  # why it would make a poor leader
+    level: int = 0  # the highest of the catalog that its release reads
 
 
 class Status(View, kw_only=True):

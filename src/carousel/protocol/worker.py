@@ -231,6 +231,7 @@ class WorkerHello(Message):
     draining: bool = False
     connection: int = 0  # rises with each of its links
     is_new: bool = False  # no leader has answered it yet, so none has counted it
+    release: str = ""
 
 
 class Cramped(Row):

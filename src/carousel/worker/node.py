@@ -20,6 +20,7 @@ from typing import Any
 
 from msgspec.structs import astuple, replace
 
+from carousel import release
 from carousel.backoff import Backoff
 from carousel.config import Site
 from carousel.errors import CarouselError, TooLarge
@@ -239,7 +240,9 @@ class Worker:
         place = (offer.host, offer.pool, offer.slots, offer.resources)
         state = (attempts, left_s, self.draining)
         number = self._link.connection
-        return WorkerHello(self._id, *place, *state, connection=number, is_new=self._is_new)
+        return WorkerHello(
+            self._id, *place, *state, connection=number, is_new=self._is_new, release=release()
+        )
 
     def _receive(self, message: Message) -> None:
         if self._closed:

@@ -51,7 +51,7 @@ def commands(name):
     named = [c.ChangeTasks(campaign=name, verb=verb) for verb in verbs(c.ChangeTasks)]
     named.append(c.Redo(campaign=name, name="new", command=["mended"]))
     site = [*(c.SetCap(cap_bytes=n * FILE_BYTES) for n in (3, 16)), c.AddPool(name="gpu")]
-    site.append(c.Approve(campaign=name, reason="it looks right"))
+    site += [c.Approve(campaign=name, reason="it looks right"), c.FinishUpgrade()]
     return [(it, None) for it in plain] + [(it, [0]) for it in named] + [(it, None) for it in site]
 
 

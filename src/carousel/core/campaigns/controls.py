@@ -25,7 +25,7 @@ from carousel.core.outputs.room import review_drain
 from carousel.core.steps.removals import foresee
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol import commands as c
-from carousel.protocol import shell
+from carousel.protocol import levels, shell
 from carousel.protocol.commands import Outcome
 from carousel.units import count, duration, size
 
@@ -159,6 +159,10 @@ class Controls:
                 return self._limit(command)
             case c.SetCap():
                 return _Change(*capacity.set_cap(self._context, self._scheduler, command))
+            case c.FinishUpgrade():
+                what = f"the catalog is at level {levels.LEVEL}, and no coordinator can go back"
+                raised: list[r.Record] = [r.LevelRaised(self._context.now, levels.LEVEL)]
+                return _Change(what, raised if self._catalog.site.level < levels.LEVEL else [])
             case c.AddPool():
                 return _Change(*capacity.add_pool(self._context, command))
             case c.HoldCartridge():

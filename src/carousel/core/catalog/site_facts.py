@@ -10,6 +10,7 @@ from carousel.core.catalog.groups import Groups
 from carousel.core.catalog.hooks import Hooks
 from carousel.core.catalog.node import Node
 from carousel.core.catalog.people import People
+from carousel.protocol import levels
 
 
 class FilesChange(msgspec.Struct, array_like=True, frozen=True):
@@ -58,6 +59,14 @@ class SiteFacts(msgspec.Struct):
     earlier_loss_floor: int | None = None  # if the latest restore lost nothing: `loss_floor`
     cap: r.CapSet | None = None  # the latest, which overrules cluster.toml
     pools: list[str] = []  # beside those of cluster.toml
+    level: int = 1  # as in the latest LevelRaised
+
+    def __post_init__(self) -> None:
+        levels.require_readable(self.level)
+
+    def raise_level(self, record: r.LevelRaised) -> None:
+        levels.require_readable(record.level)
+        self.level = record.level
 
     def note_capacity(self, record: r.CapSet | r.PoolAdded) -> None:
         if isinstance(record, r.CapSet):

@@ -365,13 +365,13 @@ class Pool:
 class Worker:
     __slots__ = (
         "deadline", "detour", "extra", "heard_at", "host", "joined_at", "leaving", "left_at",
-        "load", "most", "name", "payloads", "polled_at", "pool", "presence", "resources", "runs",
-        "slots", "taken", "top_up_at", "usable",
+        "load", "most", "name", "payloads", "polled_at", "pool", "presence", "release",
+        "resources", "runs", "slots", "taken", "top_up_at", "usable",
     )  # fmt: skip
 
     def __init__(self, hello: WorkerHello, host: Host, pool: Pool, presence: Presence) -> None:
         self.name, self.host, self.pool = hello.worker, host, pool
-        self.slots, self.resources = hello.slots, hello.resources
+        self.slots, self.resources, self.release = hello.slots, hello.resources, hello.release
         self.widen(0)
         self.presence = presence
         self.leaving = False

@@ -110,8 +110,15 @@ class RestoredFromBackup(Record):
     redone: list[int] = []  # campaigns whose outputs a redo may have superseded since the backup
 
 
+class LevelRaised(Record):
+    """From here on, the log may hold the additions of this level: see protocol/levels.py."""
+
+    level: int
+
+
 AnyNodesRecord = (
-    NodeJoined
+    LevelRaised
+    | NodeJoined
     | ShareChanged
     | SharesKnown
     | WrittenOff
