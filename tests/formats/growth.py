@@ -22,18 +22,18 @@ def breaks(pinned: dict, now: dict, name: str) -> bool:
     if new is None or "level" not in pinned:
         return True
     is_stored, is_strict = name in now["stored"], name in now["strict"]
-    if not HEADER.fullmatch(new[0]) or (is_stored and not name.startswith(_IN_THE_CATALOG)):
-        return old is not None or is_stored
 
     def is_marked(key: str) -> bool:
         return pinned["level"] < now["since"].get(key, 0) <= now["level"]
 
+    for shape in map(re.escape, filter(is_marked, now["since"])):  # a union may gain those
+        new = [re.sub(rf"{shape} \| | \| {shape}\b", "", line) for line in new]
+    if old == new:
+        return False
+    if not HEADER.fullmatch(new[0]) or (is_stored and not name.startswith(_IN_THE_CATALOG)):
+        return old is not None or is_stored
     if old is None:
         return (is_stored or is_strict) and parse(new).tag != "None" and not is_marked(name)
-    added_shapes = (now["stored"] | now["sent"]).keys() - (pinned["stored"] | pinned["sent"]).keys()
-    marked = [re.escape(it) for it in added_shapes if is_marked(it)]
-    for shape in marked:  # a union may gain those
-        new = [re.sub(rf"{shape} \| | \| {shape}\b", "", line) for line in new]
     if new[: len(old)] != old if parse(old).layout == "array" else not set(old) <= set(new):
         return True
     return any(

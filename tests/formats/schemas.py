@@ -13,6 +13,7 @@ import importlib
 import json
 import pkgutil
 import struct
+import sys
 from pathlib import Path
 
 import msgspec
@@ -71,6 +72,8 @@ def spell(kind: object, shapes: Shapes) -> str:
 
 def _default(field: inspect.Field) -> str:
     made = field.default_factory is not msgspec.NODEFAULT
+    if not (field.required or made) and field.default is msgspec.NODEFAULT:
+        return " = UNSET"
     return "" if field.required else f" = {field.default_factory() if made else field.default!r}"
 
 
@@ -87,7 +90,8 @@ def add(name: str, value: object, shapes: Shapes) -> None:
 
 
 def _named(name: str) -> type:
-    found = pkgutil.resolve_name(f"carousel.{name}")
+    module, _, own = f"carousel.{name}".rpartition(".")
+    found = getattr(sys.modules.get(module), own, None)
     return found if isinstance(found, type) else object
 
 

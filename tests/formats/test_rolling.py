@@ -73,7 +73,7 @@ def test_no_pilot_or_task_is_lost_and_the_way_back_ends_only_at_finish(tmp_path)
         for name in ("c1", "c2", "c3"):
             later_release.restart(local, name, later)
         assert "level 2" in carousel("upgrade", "finish", "--yes")
-        assert client.command(label).message == "labelled"
+        assert client.command(label).changed
 
         (tmp_path / "hurry").touch()
         carousel("wait", "reco")

@@ -1,12 +1,16 @@
 """A build of this source as a later release might be, and a cluster that is rolled to it."""
 
 import shutil
+import urllib.error
+import urllib.request
 from collections.abc import Iterator
+from functools import partial
 from pathlib import Path
 
 import carousel
 from carousel.client import Client
-from carousel.site.local import CAROUSEL, LocalCluster, _commands
+from carousel.net import security
+from carousel.site.local import CAROUSEL, READY_TIMEOUT_S, LocalCluster, _commands
 from tests.support.clusters import Shell
 from tests.support.sites import eventually
 
@@ -79,7 +83,23 @@ def restart(local: LocalCluster, name: str, command: list[str]) -> None:
     local.stop(name)
     local.add(name, [*command, *_commands(local.site, None)[name][len(CAROUSEL) :]])
     local.start(name)
+    for node in local.site.cluster.listeners:
+        if node.name == name:
+            eventually(partial(_is_ready, local, local.site.url(node)), READY_TIMEOUT_S)
     local.wait_ready()
+
+
+def _is_ready(local: LocalCluster, url: str) -> bool:
+    local.check()
+    trust = security.client_ssl(local.site) if local.site.cluster.tls else None
+    try:
+        urllib.request.urlopen(f"{url}/readyz", context=trust).close()
+    except urllib.error.HTTPError as error:
+        error.close()
+        return False
+    except OSError:
+        return False
+    return True
 
 
 def roll(shell: Shell, local: LocalCluster, command: list[str]) -> Iterator[str]:
