@@ -33,7 +33,7 @@ def main(folder: Path) -> None:
         carousel("upgrade", "finish", "--yes")
         time.sleep(REST_S)
         row, manifest = client.campaign("reco"), client.manifest("reco", part="committed")
-    times = np.sort([it.timestamp() for it in manifest["committed_at"].to_pylist()])
+    times = np.sort(manifest["committed_at"].to_numpy())
     gaps, ends = np.diff(times), times[1:]
     for name, (start, end) in spans.items():
         print(f"{name}: {gaps[(ends >= start) & (ends < end)].max():.2f} s")
