@@ -75,11 +75,13 @@ def test_no_pilot_or_task_is_lost_and_the_way_back_ends_only_at_finish(tmp_path)
         assert "level 2" in carousel("upgrade", "finish", "--yes")
         assert client.command(label).changed
 
-        (tmp_path / "hurry").touch()
+        goes_on()
+        started = (tmp_path / "started").read_text().split()
+        assert len(started) == len(set(started))
+        (tmp_path / "hurry").touch()  # the tasks that still sleep may now get duplicates
         carousel("wait", "reco")
         assert (local.pid("w1"), local.pid("pilot")) == pilots
-        started = (tmp_path / "started").read_text().split()
-        assert len(started) == len(set(started)) == FILES and client.campaign("reco").failures == 0
+        assert client.campaign("reco").failures == 0
         carousel("outputs", "reco", "--fetch", "out")
         assert {it.name: it.read_bytes() for it in tmp_path.glob("out/**/*.dat")} == contents
         with pytest.raises(NodeDied, match="install the newer release here"):
