@@ -1,7 +1,9 @@
 """A healthy campaign gets the room that a stalled one has left."""
 
+import pytest
+
 from tests.support.expected_failures import need
-from tests.support.scheduler import Site, each, tidy
+from tests.support.scheduler import FOR_GOOD, Site, each, groups, tidy
 from tests.support.tight_sites import wide_tasks_waiting
 
 
@@ -39,3 +41,14 @@ def test_requests_for_a_stalled_productions_files_are_served_while_a_quarter_is_
     site.wait(1_500)
     need(site.status("healthy").open and site.used_bytes < 3 / 4 * site.cap_bytes)
     assert site.status("new29").committed
+
+
+@pytest.mark.parametrize(("width", "is_held"), [(1, False), (2, False), (2, True)])
+def test_unshared_tasks_run_though_hung_or_held_tasks_have_nine_tenths(width, is_held):
+    site = Site(tidy(1_200), (120,), pools={"grid": (3, 4), "big": (20, 10)})
+    seconds, fails = (5, dict.fromkeys(range(0, 600, 2), FOR_GOOD)) if is_held else (10**7, None)
+    site.submit("sick", groups(range(600), width), seconds, fails, pools=["big"], retries=0)
+    site.wait(6_000)
+    need(site.used_bytes >= 0.9 * site.cap_bytes)
+    site.submit("well", each(range(0, 1_200, 3)), pools=["grid"])
+    site.until(lambda: site.catalog.campaign("well").state[200:].all(), within_s=12_000)

@@ -92,6 +92,12 @@ def test_a_newcomer_whose_tasks_take_over_half_the_buffer_does_not_wait_either()
     site.until(lambda: site.fates["new", "committed"], within_s=2_000)
 
 
+def test_no_room_is_kept_from_the_older_campaign_for_such_a_task_while_it_cannot_open():
+    site = crowded_site()
+    site.submit("new", groups(range(FILES, FILES + 70), 35), priority=100)
+    site.until(lambda: site.fates["old", "committed"] == FILES // 3, within_s=11_000)  # 8,400 alone
+
+
 def test_an_urgent_newcomer_overtakes_a_campaign_that_its_slots_hold_back():
     site = Site(tidy(FILES + 300, 40), drives=4, pools={"grid": (1, 12)})
     Random(1).shuffle(scattered := list(range(FILES)))

@@ -93,6 +93,8 @@ class Room:
         self._asked_bytes = 0.0  # what the requests that wait for pins have yet to read
         self.overcounting: object = None  # a guard that keeps room for reads that were cancelled
         self._starved: tuple[Need, int, float] | None = None  # who, for what room, and when
+        self._drained_for: list[Need] = []  # at the last tick
+        self._unreserved: dict[Need, float] = {}  # until when no room is kept for its next task
         self._head: tuple[Need, int] | None = None
         self._reserves: dict[Need, float] = {}
         self._reserved_bytes = self._working_bytes = 0.0
@@ -157,7 +159,8 @@ class Room:
     def _could_go_on(self, need: Need) -> bool:
         is_barred = need.refusal and need.refusal.cause in (Cause.SHARER, Cause.LIBRARY)
         has_failed = need.queue.parked and not need.queue.at_work
-        return bool(need.stops) and not (need.queue.stalled or is_barred or has_failed)
+        is_out = need.queue.stalled or need in self._unreserved
+        return bool(need.stops) and not (is_out or is_barred or has_failed)
 
     def kept_from(self, need: Need) -> float:
         kept_bytes = self._reserved_bytes - self._reserves.get(need, 0)
@@ -217,6 +220,20 @@ class Room:
         well = (it for it in well if not self.is_backed_up(it, 1 / 2))
         self._quickest = min(well, key=self._run_s, default=None)
         if self._starved and self._context.now - self._starved[2] > 2 * self._scale.tick_s:
+            self._starved = None
+        self._give_up_reserves()
+
+    def _give_up_reserves(self) -> None:
+        """If the others have drained for two ticks and a task still cannot open, its room is not
+        kept for a while. The while doubles, since each try idles the drives.
+        """
+        now, cap, before = self._context.now, self._scale.cap_bytes, self._drained_for
+        self._unreserved = {need: until for need, until in self._unreserved.items() if until > now}
+        is_drained = self._working_bytes + self._books.unready_bytes <= FEED * cap
+        wide = (it for it, its in self._reserves.items() if its > FEED * cap and is_drained)
+        self._drained_for = [need for need in wide if need.refusal and not need.has_opened]
+        for need in (need for need in self._drained_for if need in before):
+            self._unreserved[need] = now + max(now - need.since, self._scale.hour_s)
             self._starved = None
 
     def _run_s(self, need: Need) -> float:
@@ -556,7 +573,7 @@ class Room:
         if size_bytes <= max(free, 0) and not self.is_full(need, 1):
             return False
         its_turn = not starved or starved[0] is need
-        is_starved = not (holds_room or need.queue.stalled)
+        is_starved = not (holds_room or need.queue.stalled or need in self._unreserved)
         if its_turn and is_starved and free < size_bytes <= self.usable_bytes():
             self._starved = need, size_bytes, self._context.now
         return True
