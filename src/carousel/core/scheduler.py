@@ -132,6 +132,7 @@ class Scheduler(Observed):
             | r.Blamed
             | r.Suspected
             | r.UsualChanged
+            | r.FailuresRefused
             | r.Absent
             | r.OutputsMoved
             | r.OutputsGone

@@ -285,6 +285,33 @@ def test_a_new_revision_that_runs_only_the_cut_inputs_does_not_excuse_them(
     site.until(lambda: site.status("reco").committed == 9)
 
 
+@pytest.mark.parametrize("set_up", [{}, SET_UP])
+@pytest.mark.parametrize("cut", [[7], [3, 5, 7]])
+def test_a_remainder_of_only_the_cut_inputs_does_not_excuse_them(failing, set_up, cut):
+    failing(lambda it, _: set_up | ({"gzip:1": 1} if it.campaign or it.task in cut else {}))
+    site = Site(tidy(8), pools=TWO_HOSTS)
+    site.submit("reco", each(range(8)))
+    assert run_out(site).held == len(cut)
+    site.tell("reco", "cancel")
+    site.fail_over()
+    site.submit("rest", each(cut), command=["other"], retries=0)
+    site.wait(2_000)
+    assert site.status("rest").failures and not site.status("rest").committed
+
+
+def test_nor_does_a_new_step_on_what_stems_from_a_cut_input(failing):
+    failing(lambda it, _: CUT if it.campaign == 3 or (it.campaign, it.task) == (1, 2) else {})
+    site = Works()
+    site.head("reco")
+    site.step("skim", "reco", {})
+    site.until(lambda: site.status("skim").held)
+    [file] = site.catalog.site.refused_failures["gzip:1"]
+    site.submit("rest", each([file]))
+    site.step("rest-skim", "rest", {})
+    site.wait(2_000)
+    assert site.status("rest-skim").failures and not site.status("rest-skim").committed
+
+
 def test_a_redo_with_another_command_does_not_excuse_a_cut_input(failing):
     failing(lambda attempt, _: CUT if attempt.campaign else SET_UP)
     site = Works()

@@ -60,6 +60,11 @@ class SiteFacts(msgspec.Struct):
     cap: r.CapSet | None = None  # the latest, which overrules cluster.toml
     pools: list[str] = []  # beside those of cluster.toml
     level: int = 1  # as in the latest LevelRaised
+    refused_failures: dict[str, dict[int, None]] = {}  # for each, the files: see FailuresRefused
+
+    def note_refusal(self, record: r.FailuresRefused) -> None:
+        for name in record.failures:
+            self.refused_failures.setdefault(name, {}).update(dict.fromkeys(record.files))
 
     def __post_init__(self) -> None:
         levels.require_readable(self.level)

@@ -10,11 +10,12 @@ See journal/cut-outputs.md.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import islice
 
+import numpy as np
 from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
@@ -96,6 +97,9 @@ class UsualFailures:
         if (run := worker.runs.get(result.attempt)) and not excess:
             self._wait(run, result.revision)
             return True
+        if new := sorted(excess.keys() - self._refused(campaign, result.task, excess)):
+            files = _files_of(campaign, result.task)
+            self._context.record(r.FailuresRefused(self._context.now, files, new))
         if run and usual:
             self._workforce.end(run, _failure(campaign, result, excess, usual))
         self._void(campaign, result.task, result.attempt)
@@ -107,13 +111,24 @@ class UsualFailures:
         """Lower the revision's list, for each member of the family that has run that revision."""
         revision, sample = result.revision, (result.task, host, result.attempt)
         before = campaign.facts.usual.get(revision) or Usual(counts)
-        usual = before.with_sample(counts, *sample)
+        # A new campaign may have only the inputs that another could not finish.
+        refused = () if before.in_force else self._refused(campaign, result.task, counts)
+        usual = before.with_sample({x: n for x, n in counts.items() if x not in refused}, *sample)
         self._record(campaign, revision, usual)
         for member in campaign.family if usual.counts != before.counts else ():
             if (its := member.facts.usual.get(revision)) and its.in_force:
                 self._has_shortened = True
                 self._record(member, revision, its.with_sample(counts, *sample))
         return usual
+
+    def _refused(self, campaign: Campaign, task: int, failures: Iterable[str]) -> set[str]:
+        """Return the failures for which a task that read one of this task's files was refused."""
+        known = self._context.catalog.site.refused_failures
+        return {
+            name
+            for name in failures
+            if name in known and not known[name].keys().isdisjoint(_files_of(campaign, task))
+        }
 
     def _record(self, campaign: Campaign, revision: int, usual: Usual) -> None:
         context = self._context
@@ -308,6 +323,13 @@ def _rank(queue: TaskQueue, worker: Worker) -> tuple[bool, float]:
 
 def _can_win(campaign: Campaign, attempt: Result | Run) -> bool:
     return campaign.can_win(attempt.task, attempt.attempt)
+
+
+def _files_of(campaign: Campaign, task: int) -> list[int]:
+    """Return the task's files on tape. A step's task has the first file that it stems from."""
+    versions = campaign.root.versions
+    files = [*campaign.inputs(task)] if campaign.reads_tape else []
+    return files or versions.first_files(versions.keys(campaign, np.array([task]))).tolist()
 
 
 def _list_of(campaign: Campaign, revision: int) -> Usual | None:

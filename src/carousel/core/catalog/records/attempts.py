@@ -75,12 +75,20 @@ class UsualChanged(Record):
     usual: Usual
 
 
+class FailuresRefused(Record):
+    """A task of these files had these unusual failures. No list may be learned from it again."""
+
+    files: list[int]
+    failures: list[str]
+
+
 AnyAttemptsRecord = (
     TasksChanged
     | Committed
     | Failed
     | Blamed
     | UsualChanged
+    | FailuresRefused
     | Suspected
     | AttemptsVoided
     | HostDrained
