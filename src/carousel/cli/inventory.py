@@ -17,6 +17,7 @@ from carousel.protocol.tape import MAIN
 
 if TYPE_CHECKING:
     from carousel.client import Client
+    from carousel.client.answers import Indexed
     from carousel.protocol.api import Scanned
     from carousel.protocol.commands import Outcome
 
@@ -48,13 +49,50 @@ def add(
     second_copies: Annotated[
         bool, typer.Option("--second-copies", help="Known files keep their first copies.")
     ] = False,
+    zstash: Annotated[
+        bool, typer.Option("--zstash", help="The file is zstash's index.db: index its members.")
+    ] = False,
+    under: Annotated[str | None, common.option("FOLDER", "For --zstash: its tars' folder.")] = None,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
     """Tell the cluster which files are on tape, and where. Known files at new places have moved."""
+    if zstash != (under is not None):
+        raise BadInput("--zstash and --under go together: name the tars' folder in the inventory")
     with common.connect(cluster) as client:
+        if under is not None:
+            return _show_indexed(client.add_zstash(inventory, under), as_json)
         outcome = client.add_inventory(inventory, paths, unchanged, library, second_copies)
     common.emit(outcome, as_json, outcome.message)
+
+
+def index(
+    patterns: Annotated[
+        list[str] | None, typer.Argument(help="Names or patterns of tar and zip files.")
+    ] = None,
+    resume: Annotated[str, common.option("CAMPAIGN", "Go on with an earlier run.", False)] = "",
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Read bundles once, on the workers, so that their members can be named."""
+    with common.connect(cluster) as client:
+        _show_indexed(client.index_bundles(patterns or (), resume), as_json)
+
+
+def _show_indexed(found: "Indexed", as_json: bool) -> None:
+    lines = [
+        f"Indexed {units.count(found.members, 'member')} of {units.count(found.bundles, 'bundle')}."
+    ]
+    if found.left_out:
+        left = units.count(found.left_out, "member")
+        lines.append(f"LEFT OUT: {left} with `..` in its name, or a name that is no plain text.")
+    if found.failed:
+        lines.append(
+            "\n  ".join([f"NOT INDEXED: {units.count(found.failed, 'bundle')}.", *found.problems])
+        )
+    common.emit(found, as_json, "\n".join(lines))
+    if found.failed or found.left_out:
+        raise typer.Exit(common.Exit.INCOMPLETE)
 
 
 def scan(
@@ -312,6 +350,6 @@ def _accept_outdated(client: "Client", names: list[str]) -> None:
 def register(app: typer.Typer) -> None:
     group = typer.Typer(no_args_is_help=True, help="The list of the files on tape.")
     group.command("list")(list_)
-    for command in (add, scan, correct, retire, outdated):
+    for command in (add, scan, index, correct, retire, outdated):
         group.command()(command)
     app.add_typer(group, name="inventory", rich_help_panel=common.CAMPAIGNS)

@@ -97,3 +97,13 @@ def books(campaign: CampaignStatus) -> Books:
         deleted=campaign.outputs_deleted,
         **{state: count * (not cancelled) for state, count in unfinished.items()},
     )
+
+
+class Indexed(msgspec.Struct):
+    """What was added to the index of bundles' members."""
+
+    bundles: int = 0
+    members: int = 0
+    left_out: int = 0  # members whose names lead out of their bundle, or are no plain text
+    failed: int = 0  # bundles that cannot be indexed
+    problems: list[str] = []  # of the first few

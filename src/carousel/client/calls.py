@@ -47,6 +47,7 @@ from carousel.protocol.commands import (
     PersonRole,
 )
 from carousel.protocol.delivery import ManifestPage
+from carousel.protocol.members import MEMBERS_PATH
 from carousel.protocol.operation import (
     CAPACITY_PATH,
     REPORTS_PATH,
@@ -57,10 +58,12 @@ from carousel.protocol.operation import (
 )
 from carousel.protocol.paths import DEFAULT_PATH
 from carousel.protocol.people import (
+    SESSION_PATH,
     Decision,
     Group,
     HookStatus,
     Person,
+    Session,
     TaskLog,
     Usage,
 )
@@ -339,6 +342,36 @@ class AsyncClient(Requests):
             Outcome,
             lambda upload: api.InventoryRequest(upload=upload, verb="retire", dry_run=dry_run),
         )
+
+    @uses_polars
+    async def index_bundles(
+        self, patterns: Sequence[str] = (), resume: str = ""
+    ) -> answers.Indexed:
+        """Read these tar and zip files once, on the workers, and index their members.
+
+        `resume` takes up the campaign of an earlier call in place of `patterns`.
+        """
+        from carousel.client import bundles
+
+        if bool(patterns) == bool(resume) or isinstance(patterns, str):
+            raise BadInput("give a list of patterns of bundles, or else the campaign to resume")
+        if self.role == "personal" and (await self._get(SESSION_PATH, Session)).role != "operator":
+            raise Forbidden("the index is part of the inventory, so it takes an operator")
+        if not resume:
+            resume = await bundles.submit(self, patterns)
+            log.warning("Reading the bundles. If this is cut short, --resume %s goes on", resume)
+        return await bundles.finish(self, resume)
+
+    @uses_polars
+    async def add_zstash(self, database: Path | str, under: str) -> answers.Indexed:
+        """Index the members of the tars in the folder `under`, from zstash's `index.db`."""
+        from carousel.client import bundles
+
+        return await bundles.add_zstash(self, Path(database), under)
+
+    async def add_members(self, table: "pa.Table") -> Outcome:
+        """Index bundles from a table with `inputs.members.SCHEMA`, which has all their members."""
+        return await self._with_upload(table, MEMBERS_PATH, Outcome, lambda id: api.Upload(id=id))
 
     async def inventory(self, query: api.InventoryQuery | None = None) -> "pa.Table":
         """What is on tape, by default a row a dataset. `save_inventory` needs less memory."""

@@ -36,9 +36,11 @@ from carousel.protocol.paths import render
 from carousel.protocol.status import CampaignStatus
 from carousel.protocol.worker import Input, lease_pool
 from carousel.storage.client import SMALL_BYTES, StorageClient, Stored
+from carousel.storage.members import WrongMember
 from carousel.waits import first, in_thread
 from carousel.worker import pilot, writeback
-from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
+from carousel.worker.inputs import without_input
+from carousel.worker.job import INPUT_PATIENCE_S, Job, Output
 from carousel.worker.node import Offer, Worker
 
 # The leader hands over about so many bytes of files at a time. They then count as running, and not
@@ -69,6 +71,7 @@ class Download:
         self._overwrite, self._arrived = overwrite, arrived
         self._result = Downloaded()
         self._wanted: dict[str, Entry] = {}  # by name, until each has arrived or failed
+        self._asked: set[str] = set()  # of those, the names in the present request
         self._made: set[str] = set()  # folders
         self._lanes = asyncio.Semaphore(LARGE_AT_ONCE)
         self._over = asyncio.Event()  # no file is wanted, or there is a fault
@@ -135,8 +138,12 @@ class Download:
         """Ask for the wanted files, and take them. Some are left if the leader missed us."""
         client, result = self._client, self._result
         name = f"get-{time.strftime('%Y%m%d-%H%M%S')}-{secrets.token_hex(3)}"
-        rows = pl.DataFrame({"name": list(self._wanted)}).with_row_index("line", 1)
-        table = selection.pack(selection.Rules(kind="paths", source="the files to get"), rows)
+        files = [name for name, entry in self._wanted.items() if not entry.bundle]
+        self._asked = set(names := files or list(self._wanted))  # members come in a further request
+        self._over.clear()
+        rows = pl.DataFrame({"name": names}).with_row_index("line", 1)
+        rules = selection.Rules(kind="paths" if files else "members", source="the files to get")
+        table = selection.pack(rules, rows)
         spec = CampaignSpec(name=name, command=[DOWNLOAD], priority=priority)
 
         slots = min(max(HELD_BYTES * result.files // (result.bytes + 1), LARGE_AT_ONCE), MOST_HELD)
@@ -163,7 +170,7 @@ class Download:
                 )
                 worker = Worker(client.site, offer, self, storage, events, role=self._role)
                 await first(until_over(), until_stuck(), pilot.serve(worker))
-            if self._wanted:
+            if self._asked:
                 await self._explain(name)
         finally:
             with contextlib.suppress(CarouselError, TimeoutError):
@@ -181,7 +188,7 @@ class Download:
             reason = f": {by[-1].reason}" * bool(by[-1].reason)
             raise Conflict(f"{by[-1].who} has cancelled the request {request}{reason}")
         causes = [it.cause for it in await client.failures(request)] or [status.why.message]
-        for entry in list(self._wanted.values()):
+        for entry in [self._wanted[name] for name in self._asked]:
             self._settle(entry, Unavailable(f"{entry.name} could not be recalled: {causes[0]}"))
 
     def has_cached(self, wanted: object) -> bool:
@@ -198,7 +205,9 @@ class Download:
                 await self._place(entry, draft, source.size, adler32)
             except CarouselError as error:
                 Path(draft).unlink(missing_ok=True)
-                raise NoResult("input", f"input {error.code}", str(error)) from error
+                if not isinstance(error, WrongMember):
+                    raise without_input(error) from error
+                self._settle(entry, error)
             except Exception as error:  # a full disk, say, which the next file would meet too
                 if isinstance(error, OSError):
                     error.filename = self.path_of(entry.name)
@@ -213,7 +222,7 @@ class Download:
 
     async def _fetch(self, storage: StorageClient, source: Input, draft: str) -> int:
         """Return the checked file's Adler-32. A small file is spared the cost of a `Path`."""
-        if source.size > SMALL_BYTES or source.mirrors:
+        if source.size > SMALL_BYTES or source.mirrors or source.member:
             async with self._lanes:
                 return await storage.fetch_to(source, Path(draft), INPUT_PATIENCE_S)
         data = await storage.fetch(source, INPUT_PATIENCE_S)
@@ -252,7 +261,8 @@ class Download:
             result.done += 1
             result.done_bytes += entry.size
         self._arrived(entry.name, error)
-        if not self._wanted:
+        self._asked.discard(entry.name)
+        if not self._asked:
             self._over.set()
 
 
@@ -281,7 +291,7 @@ def progress_line(so_far: Downloaded) -> str:
 
 def _version(entry: Entry) -> str:
     """With no checksum, only a new size or place shows that a file has been written anew."""
-    return f"{entry.size} {entry.cartridge} {entry.position} {entry.name}"
+    return f"{entry.size} {entry.version or entry.cartridge} {entry.position} {entry.name}"
 
 
 def _adler32_of(path: str, size: int) -> int | None:

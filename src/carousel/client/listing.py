@@ -29,6 +29,8 @@ class Entry(msgspec.Struct, gc=False):
     adler32: int | None
     cartridge: str | None  # None for a folder, or if it is not known
     position: int | None
+    bundle: str | None = None  # for a member
+    version: str | None = None  # likewise: its checksum in the index
 
 
 async def ls(client: "AsyncClient", path: str, where: bool) -> list[Entry]:
@@ -52,7 +54,7 @@ async def find(client: "AsyncClient", patterns: Iterable[str]) -> list[Entry]:
     async def ask(some: list[str]) -> list[Entry]:
         wanted = [_all_in(_as_folder(it)) if _is_folder(it) else it for it in some]
         try:
-            return await _ask(client, InventoryQuery(by="entry", files=wanted))
+            return await _ask(client, InventoryQuery(by="entry", files=wanted), len(some) == 1)
         except NotFound:
             if len(some) > 1:
                 return [entry for one in some for entry in await ask([one])]
@@ -77,8 +79,16 @@ def _in_queries(patterns: Iterable[str]) -> Iterator[list[str]]:
         yield some
 
 
-async def _ask(client: "AsyncClient", query: InventoryQuery) -> list[Entry]:
-    table = await client.inventory(query)
+async def _ask(
+    client: "AsyncClient", query: InventoryQuery, or_members: bool = True
+) -> list[Entry]:
+    """Patterns that match no file are tried on the members of bundles."""
+    try:
+        table = await client.inventory(query)
+    except NotFound:
+        if not or_members:
+            raise
+        table = await client.inventory(msgspec.structs.replace(query, members=True))
     return list(map(Entry, *(table[name].to_pylist() for name in Entry.__struct_fields__)))
 
 

@@ -28,6 +28,7 @@ from carousel.coordinator import (
     inquiries,
     inventory,
     login,
+    members,
     notifier,
     sent,
     tables,
@@ -57,6 +58,7 @@ from carousel.protocol.api import (
 )
 from carousel.protocol.commands import AnyCommand, FinishUpgrade, SetHook
 from carousel.protocol.delivery import ManifestPage
+from carousel.protocol.members import MEMBERS_PATH
 from carousel.protocol.operation import (
     CAPACITY_PATH,
     REPORTS_PATH,
@@ -172,6 +174,7 @@ class Api:
             "/v1/uploads": _upload,
             attachments.PATH: sent.receive,
             "/v1/inventory": _inventory,
+            MEMBERS_PATH: _members,
             "/v1/campaigns": _submit,
             "/v1/plan": _droppable(_confirmed(_plan)),
             "/v1/commands": partial(_command, self._host.watch),
@@ -524,6 +527,12 @@ async def _inventory(leading: LeaderContext, request: web.Request) -> object:
     access.check_inventory(request, change)
     await calls.begin(leading, request, access.signature(request, f"inventory {change.verb}"))
     return await inventory.change(leading, change, Caller(request))
+
+
+async def _members(leading: LeaderContext, request: web.Request) -> object:
+    upload = await _body(request, Upload)
+    await calls.begin(leading, request, access.signature(request, "inventory index"))
+    return await members.add(leading, leading.uploads.path(upload.id))
 
 
 async def _submit(leading: LeaderContext, request: web.Request) -> object:

@@ -18,6 +18,7 @@ from carousel.coordinator import (
     calls,
     growth,
     inquiries,
+    members,
     mixing,
     preparation,
     steps,
@@ -126,8 +127,14 @@ async def _resolve(
     upload, unknown = leading.uploads.path(submission.upload), leading.uploads.fresh()
     try:
         work = submission, lenient, spec.name not in known, [tasks, unknown, left]
-        record.dataset_edition = await leading.dataset_edition()
-        found = await leading.ask_about_upload(preparation.resolve_tasks, upload, *work)
+        has_index = bool(leading.catalog.site.member_index)
+        if has_index and await asyncio.to_thread(preparation.names_members, upload):
+            index, rows = await members.index_of(leading)
+            record.dataset_edition = await leading.dataset_edition()
+            found = await leading.ask_archive(rows, preparation.resolve_tasks, upload, *work, index)
+        else:
+            record.dataset_edition = await leading.dataset_edition()
+            found = await leading.ask_about_upload(preparation.resolve_tasks, upload, *work)
     finally:
         leading.uploads.settle(unknown)
     record.patterns, record.arity, record.unmixed = found.patterns, found.arity, found.unmixed

@@ -7,6 +7,7 @@ import numpy as np
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.outputs.parcels import datasets_of
+from carousel.protocol import members
 from carousel.protocol.arity import NEEDED_FIELD, Naming, outputs_among
 from carousel.protocol.commands import is_external
 from carousel.protocol.worker import Attempt
@@ -35,6 +36,15 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
         columns[NEEDED_FIELD] = [str(arity.needed + more) for more in further]
     for row, attempt in enumerate(attempts):
         attempt.fields = {name: cells[row] for name, cells in columns.items()}
+
+
+def put_members_for_bundles(attempts: list[Attempt]) -> None:
+    """Give attempts of one campaign their members as inputs, if it reads members."""
+    for attempt in attempts:
+        if not (attempt.fields and (cell := attempt.fields.pop(members.FIELD, None))):
+            return
+        if not (bundle := attempt.inputs[0]).member:
+            attempt.inputs = [*members.inputs(bundle, cell), *attempt.inputs[1:]]
 
 
 def _names_an_input(command: list[str]) -> bool:

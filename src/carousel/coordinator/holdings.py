@@ -1,5 +1,6 @@
 """`inventory list`: what is on tape, and how far a campaign has covered it."""
 
+import sys
 from collections.abc import Iterator
 from dataclasses import dataclass
 from functools import partial, reduce
@@ -12,6 +13,7 @@ import polars as pl
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from carousel.coordinator import members
 from carousel.coordinator.context import LeaderContext
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
@@ -57,8 +59,9 @@ async def write(leading: LeaderContext, query: InventoryQuery, path: Path) -> No
     buffer, staged = leading.engine.scheduler.buffer, np.zeros(0, np.int32)
     staged = buffer.files() if query.where else staged
     where = _Buffered(staged[buffer.servable[staged]], staged[~buffer.servable[staged]])
+    index, indexed = await members.index_of(leading) if query.members else ([], 0)
     await leading.leader.confirm()
-    await leading.ask_archive(rows, _write, query, readers, where, path)
+    await leading.ask_archive(rows + indexed, _write, query, readers, where, index, path)
 
 
 def _readers(campaign: Campaign) -> _Readers:
@@ -74,18 +77,24 @@ def _readers(campaign: Campaign) -> _Readers:
 
 
 def _write(
-    archive: Archive, query: InventoryQuery, readers: list[_Readers], where: _Buffered, path: Path
+    archive: Archive,
+    query: InventoryQuery,
+    readers: list[_Readers],
+    where: _Buffered,
+    index: list[Path],
+    path: Path,
 ) -> None:
     parts = _files(archive, query, readers)
     if query.by == "entry":
-        parts = _entries(archive, query, where)
+        whole = _of_members(archive, index, query) if query.members else _of_files(archive, query)
+        parts = _entries(whole, query, where)
     elif query.by != "file":
         parts = iter([_summed(parts, query)])
-    first, left = next(parts), len(archive) if query.limit is None else query.limit
+    first, left = next(parts), query.limit or sys.maxsize
     oldest = pl.CompatLevel.oldest()
     with pq.ParquetWriter(path, first.to_arrow(compat_level=oldest).schema) as writer:
         for part in chain([first], parts):
-            writer.write_table(part.head(left).to_arrow(compat_level=oldest))
+            writer.write_table(part.head(min(left, part.height)).to_arrow(compat_level=oldest))
             if (left := left - part.height) <= 0:
                 break
 
@@ -109,20 +118,49 @@ def _files(
         yield unplaced.as_listed(files).drop(inventory.ORDERS) if query.by == "file" else files
 
 
-def _entries(archive: Archive, query: InventoryQuery, where: _Buffered) -> Iterator[pl.DataFrame]:
-    """Yield the rows of `client.listing.Entry` in parts, of which there is at least one."""
-    adler32, name = pl.col("adler32"), pl.col("name")
-    rest = name.str.slice(max(query.depth - 1, 0))
-    folder = name.str.head(max(query.depth - 1, 0)) + rest.str.extract("^(/*[^/]+/)")
-    sums, listed = pl.col("size", "files", "on_disk", "coming").sum(), []
+def _of_files(archive: Archive, query: InventoryQuery) -> Iterator[pl.DataFrame]:
+    adler32 = pl.col("adler32")
     for ids in chain([np.zeros(0, np.int32)], archive.parts(_chosen(archive, query))):
         ids = ids[archive.is_listed(ids)]
-        part = unplaced.as_listed(archive.take(ids, inventory.WITH_ORDERS.names)).select(
+        yield unplaced.as_listed(archive.take(ids, inventory.WITH_ORDERS.names)).select(
             "size",
             "position",
             pl.when(adler32 != NO_CHECKSUM).then(adler32),
             pl.when(~unplaced.in_tranche("cartridge")).then("cartridge"),
             name="file",
+            **dict.fromkeys(("bundle", "version"), pl.lit(None, pl.String)),
+            id=ids,
+        )
+
+
+def _of_members(
+    archive: Archive, index: list[Path], query: InventoryQuery
+) -> Iterator[pl.DataFrame]:
+    """A member's position is within its bundle, and its checksum stands for its version."""
+    rows, adler32 = members.entries(archive, index, query), pl.lit(None, pl.Int64)
+    yield rows.select(
+        "size",
+        "cartridge",
+        "bundle",
+        "id",
+        position="offset",
+        adler32=adler32,
+        name="file",
+        version="checksum",
+    )
+
+
+def _entries(
+    whole: Iterator[pl.DataFrame], query: InventoryQuery, where: _Buffered
+) -> Iterator[pl.DataFrame]:
+    """Yield the rows of `client.listing.Entry` in parts, of which there is at least one."""
+    name = pl.col("name")
+    rest = name.str.slice(max(query.depth - 1, 0))
+    folder = name.str.head(max(query.depth - 1, 0)) + rest.str.extract("^(/*[^/]+/)")
+    sums, listed = pl.col("size", "files", "on_disk", "coming").sum(), []
+    for part in whole:
+        ids = part["id"].to_numpy()
+        part = part.drop("id").with_columns(
             files=pl.lit(1, pl.Int64),
             **{key: np.isin(ids, its).astype(np.int64) for key, its in where._asdict().items()},
         )
@@ -133,7 +171,7 @@ def _entries(archive: Archive, query: InventoryQuery, where: _Buffered) -> Itera
         listed.append(part.filter(pl.col("folder").is_null()).drop("folder"))
         listed.append(part.drop_nulls("folder").group_by(name="folder").agg(sums))
     if query.depth:
-        facts = pl.col("position", "adler32", "cartridge").first()
+        facts = pl.col("position", "adler32", "cartridge", "bundle", "version").first()
         yield pl.concat(listed, how="diagonal").group_by("name").agg(sums, facts).sort("name")
 
 

@@ -35,6 +35,7 @@ from carousel.protocol.api import (
     Moment,
     Story,
 )
+from carousel.protocol.members import FIELD as MEMBERS
 from carousel.units import count, duration, size
 
 MAX_STORY_LINES = 20  # inputs of a task, or readers of a file in one campaign
@@ -225,6 +226,11 @@ async def write_manifest(
     if alarm := redo_forgotten(campaign):
         raise Conflict(alarm.text)
     wanted = None
+    if part == "remainder" and MEMBERS in head_of(campaign).root.tasks.columns:
+        raise Conflict(
+            f"the tasks of {campaign.name} read members of bundles, which a task table cannot "
+            "name. Use `retry` or `redo`, or take the members' names from the manifest"
+        )
     if part == "remainder" and campaign.step:
         wanted, campaign = await steps.remainder(leading.catalog, campaign), head_of(campaign)
     books = manifest.Books.of(leading.catalog, campaign, leading.engine.outputs.doubted())

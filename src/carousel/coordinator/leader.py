@@ -410,7 +410,7 @@ def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
             for attempt in message.attempts:
                 attempts[attempt.campaign].append(attempt)
                 for one in attempt.inputs:
-                    if one.part is None:  # the core names outputs itself
+                    if one.part is None and one.member is None:  # those have their names
                         files.append(one)
         elif type(message) is Recall:
             files += message.reads
@@ -427,3 +427,5 @@ def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
         paths = catalog.files.names.take([item.file for item in files])
         for item, path in zip(files, paths, strict=True):
             item.path = path
+    for its in attempts.values():
+        fields.put_members_for_bundles(its)

@@ -20,6 +20,8 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.texts import Texts
 from carousel.core.outputs.needs import kept
 from carousel.core.outputs.owed import not_found
+from carousel.inputs.members import names_in
+from carousel.protocol import members
 from carousel.protocol.api import ManifestPart
 
 PAGE_ROWS = 500_000  # written at a time, which bounds the memory
@@ -174,7 +176,11 @@ def _pages(
             near = pl.col("task_id").is_between(int(its.min()), int(its.max()))
             wanted.append(commits.filter(near, campaign=latest.members[place].campaign))
         found = pl.concat(wanted).rename({"campaign": "made_by_id", "task_id": "made_by_task_id"})
-        page = _with_outputs(_tasks(latest, listed, rows, names), found.collect()).to_arrow()
+        described = _tasks(latest, listed, rows, names)
+        if names and not lineage and (cells := tasks.columns.get(members.FIELD)) is not None:
+            own, shared = pl.lit(names_in(cells.array(rows))), pl.col("inputs").list.slice(1)
+            described = described.with_columns(inputs=pl.concat_list(own, shared))
+        page = _with_outputs(described, found.collect()).to_arrow()
         if part == "remainder" and tasks.datasets:
             page = page.append_column(DATASET, tasks.datasets.array(rows))
         elif books.datasets:

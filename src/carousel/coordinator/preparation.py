@@ -14,7 +14,7 @@ from carousel.coordinator.offload import THREAD_LIMIT_ROWS
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Patterns
 from carousel.errors import NotFound, TooLarge
-from carousel.inputs import comparison, lookup, resolve, sample, selection
+from carousel.inputs import comparison, lookup, members, resolve, sample, selection
 from carousel.inputs.archive import Archive, Ids
 from carousel.inputs.unplaced import Shape
 from carousel.protocol import arity, template
@@ -81,6 +81,7 @@ def resolve_tasks(
     lenient: bool,
     is_new: bool,
     paths: list[Path],
+    index: list[Path] | None = None,
 ) -> Resolution:
     """Check a submission, and write three tables: its tasks if they may run, any unknown inputs,
     and the tasks that are left out for those.
@@ -88,7 +89,7 @@ def resolve_tasks(
     tasks, unknown, left = paths
     schema = tables.upload_schema(upload)
     check_payload(submission.spec, selection.field_names(schema.names), lenient)
-    resolved = resolve.resolve_parts(tables.upload_parts(upload), archive, submission.skip_unknown)
+    resolved = _resolved(archive, upload, submission.skip_unknown, index)
     if len(resolved.tasks):
         if is_new:
             arity.check(submission.spec.command, resolved.arity)
@@ -107,6 +108,24 @@ def resolve_tasks(
         pq.write_table(resolved.skipped, left)
         news += f"; this leaves out {count_of(len(resolved.skipped), 'task')}"
     return found._replace(unknown=len(resolved.unknown), news=news)
+
+
+def names_members(upload: Path) -> bool:
+    return selection.rules_of(tables.upload_schema(upload)).kind == "members"
+
+
+def _resolved(
+    archive: Archive, upload: Path, skip_unknown: bool, index: list[Path] | None
+) -> resolve.Resolved:
+    if index is None:
+        return resolve.resolve_parts(tables.upload_parts(upload), archive, skip_unknown)
+    table, cells = members.as_tasks(archive, index, chosen := tables.read_upload(upload))
+    found = resolve.resolve_parts(iter([table]), archive, skip_unknown)
+    if not len(found.tasks):
+        return found
+    is_grouped = (selection.rules_of(chosen).files_per_task or 1) > 1
+    tasks, counted = members.with_cells(found.tasks, cells, found.arity, is_grouped)
+    return found._replace(tasks=tasks, arity=counted)
 
 
 def skip_the_same(first: Path, again: Path) -> bool:

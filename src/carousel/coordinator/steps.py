@@ -27,6 +27,7 @@ from carousel.core.steps.cascade import SLICE
 from carousel.core.steps.selection import Selection
 from carousel.errors import BadInput, NotFound
 from carousel.inputs.resolve import TASKS_SCHEMA
+from carousel.protocol import members
 from carousel.protocol.commands import Reading
 from carousel.protocol.patterns import Unmatched
 from carousel.protocol.worker import LOG_NAME, Tree, log_name
@@ -44,6 +45,8 @@ async def write_tasks(
     """
     table = TASKS_SCHEMA.empty_table()
     if reading.with_raw and (parent := _raw_tasks(catalog, reading.campaign, new)) is not None:
+        if members.FIELD in parent.columns:
+            raise BadInput(f"{reading.campaign} reads members of bundles, which `with_raw` cannot")
         if step.spec.name in catalog.campaign_ids:  # a repeat gets the same tasks
             step = catalog.campaign(step.spec.name).facts.declared
         inventory, edition = catalog.files.datasets, step.dataset_edition

@@ -17,6 +17,7 @@ from carousel.core.campaigns.redo import Redos
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import MembersIndexed
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
 from carousel.core.interface import Job, Lookup, News, Peer, Ready, Settings
@@ -236,6 +237,12 @@ class Engine(Generic[S]):
                 self._carry_out(request, change, command.dry_run)
             else:
                 self._controls.command(request, command, tasks)
+
+    def add_members(self, now: float, request: int, blob: str, rows: int, what: str) -> None:
+        with self._answering(now, request):
+            is_known = [blob] == [it.blob for it in self.context.catalog.site.member_index[-1:]]
+            change: Change = what, [] if is_known else [MembersIndexed(now, blob, rows)]
+            self._carry_out(request, change, dry_run=False)
 
     def _carry_out(self, request: int, change: Change, dry_run: bool) -> None:
         what, records = change

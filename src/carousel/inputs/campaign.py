@@ -52,7 +52,7 @@ _FILE_READERS = {
     "rucio": listings.read_rucio,
     "dirac": listings.read_dirac,
 }
-_SOURCES = (*_FILE_READERS, "rucio_did", "tasks", "datasets", "files", "outputs_of")
+_SOURCES = (*_FILE_READERS, "rucio_did", "tasks", "datasets", "files", "members", "outputs_of")
 _ONLY_WITH = {"columns": "tasks", "with_raw": "outputs_of", "optional_files": "outputs_of"}
 _NO_ROWS = pa.table({"name": pa.array([], pa.string())})
 ANY_FOLDER = "*/"
@@ -63,6 +63,7 @@ _EARLIEST_UNIX_TIME = 10**9
 class _Inputs(Strict, frozen=True, kw_only=True):
     datasets: Names | None = None
     files: Names | None = None
+    members: Names | None = None
     optional_files: Names | None = None
     shared: Names | None = None
     columns: Names | None = None
@@ -285,7 +286,7 @@ def _refuse_variable(document: Document, keys: Keys, value: object) -> None:
 def _pattern_fault(document: Document, inputs: _Inputs, to: Destination | None) -> BadInput | None:
     found: dict[Keys, Sequence[str] | None] = {
         ("inputs", key): getattr(inputs, key)
-        for key in ("datasets", "files", "optional_files", "shared")
+        for key in ("datasets", "files", "members", "optional_files", "shared")
     }
     for number, route in enumerate(to.routes if to else ()):
         found["destination", "routes", number, "files"] = route.files
@@ -348,6 +349,7 @@ def _read_inputs(document: Document) -> _Inputs:
         "tasks": ("files_per_task", "bytes_per_task"),
         "datasets": ("path",),
         "files": ("path",),
+        "members": ("path", "bytes_per_task"),
         "outputs_of": ("path", "open"),
     }
     for key in needless.get(given[0], ()):
@@ -367,7 +369,7 @@ def _read_inputs(document: Document) -> _Inputs:
             "`files_per_task` or `bytes_per_task`"
         )
         raise document.error(("inputs", "group_by"), cause)
-    for key in ("datasets", "files", "shared", "columns", "rucio_did"):
+    for key in ("datasets", "files", "members", "shared", "columns", "rucio_did"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
     if isinstance(size := table.get("bytes_per_task"), str):
@@ -469,6 +471,8 @@ def _kind(inputs: _Inputs) -> selection.Kind:
         return "datasets"
     if inputs.files is not None:
         return "patterns"
+    if inputs.members is not None:
+        return "members"
     return "basenames" if _by_name(inputs) else "paths"
 
 

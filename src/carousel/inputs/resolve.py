@@ -64,6 +64,11 @@ def resolve_parts(parts: Iterator[pa.Table], archive: Archive, skip_unknown: boo
     """Of a list of whole names, only one part at a time is in memory."""
     rules, source, rows = unpack(next(parts))
     frames = chain([rows], (unpack(part)[2] for part in parts))
+    if rules.kind == "members":
+        raise BadInput(
+            "no index of members is at hand. `carousel inventory index` makes one, and only a "
+            "running cluster has it"
+        )
     draft = _Draft(rules, source, archive)
     if rules.kind in ("patterns", "datasets"):
         rows = pl.concat(frames)

@@ -28,8 +28,8 @@ _OPTIONAL = {"scope", "size", "adler32"}
 _VERSION_KEY, _RULES_KEY = b"carousel.selection.version", b"carousel.selection"
 
 # What the column `name` holds: files' whole names, their last parts, patterns of whole names,
-# patterns of datasets, or whole names beside a column `task`.
-Kind = Literal["paths", "basenames", "patterns", "datasets", "tasks"]
+# patterns of datasets, whole names beside a column `task`, or patterns of bundles' members.
+Kind = Literal["paths", "basenames", "patterns", "datasets", "tasks", "members"]
 TASK_COLUMNS = Columns(
     {"task": ("task", "taskid", "taskname", "job"), "file": (*FILE_NAMES, "input")},
     required=("task", "file"),

@@ -77,6 +77,15 @@ class OutputPart(Row):
     empty_folders: str | None = ""
 
 
+class Member(Row):
+    """Where one member lies in the staged copy of its bundle."""
+
+    offset: int
+    stored: int  # the length of its range
+    form: str  # of that range: "plain", "deflated", or "tar" with a header first
+    checksum: str  # of the member itself, as in "sha256:..."
+
+
 class Input(Row):
     file: int
     copy: int
@@ -88,6 +97,9 @@ class Input(Row):
     edition: int = 0  # changes when the inventory's entry is corrected, and at a restore
     part: OutputPart | None = None  # in place of a staged copy: `file` and `copy` are then -1
     mirrors: tuple[tuple[str, int], ...] = ()  # nodes and their copies of these bytes, to try first
+    member: Member | None = (
+        None  # `size` and `path` are then the member's, and the rest its bundle's
+    )
 
     @property
     def holders(self) -> list[str]:

@@ -50,8 +50,8 @@ from carousel.net import http, renewal
 from carousel.net.security import Credential, for_storage
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.tape import Read
-from carousel.protocol.worker import Input, OutputFile, OutputPart, Receipt
-from carousel.storage import ranges, wire
+from carousel.protocol.worker import Input, Member, OutputFile, OutputPart, Receipt
+from carousel.storage import members, ranges, wire
 from carousel.storage.call import Access, Call, Caller
 from carousel.storage.channel import DIAL_S, Channel, PullChannel
 from carousel.storage.lookout import Lookout
@@ -222,6 +222,8 @@ class StorageClient:
 
     async def fetch(self, source: Input, patience_s: float = 0) -> bytes:
         """An input, checked. Raises NotFound if it is gone, and Corrupt if it is bad."""
+        if source.member:
+            raise ValueError("a member is fetched into a file")
         if source.size > SMALL_BYTES or source.part:
             data = bytearray()
 
@@ -248,6 +250,10 @@ class StorageClient:
                 return self.fetch_to(source.at(node), path)
 
             return await _patiently(lambda: self._from_any(source.holders, from_one), patience_s)
+        if source.member:
+            return await _patiently(
+                partial(self._fetch_member, source, source.member, path), patience_s
+            )
         if source.size <= SMALL_BYTES:
             path.write_bytes(data := await self.fetch(source, patience_s))
             return zlib.adler32(data)
@@ -427,6 +433,20 @@ class StorageClient:
             except (NotFound, Corrupt):
                 pass
         return await read(last)
+
+    async def _fetch_member(self, source: Input, member: Member, path: Path) -> int:
+        """A member is called wrong only once the node has found its bundle's copy sound."""
+        work = partial(
+            members.download, copy=source.copy, member=member, size=source.size, path=path
+        )
+        if (adler32 := await self._stream(source.node, work)) is None:
+            await self._request(source.node, wire.CheckCopy(source.copy))
+            if (adler32 := await self._stream(source.node, work)) is None:
+                raise members.WrongMember(
+                    f"{source.path} fails the checksum in the index. Its bundle has changed, or "
+                    "the index is another file's: give `carousel inventory index` for the bundle"
+                )
+        return adler32
 
     async def _fetch_part(self, part: OutputPart, size: int, sink: streams.Sink, node: str) -> None:
         key, digest = OutputKey(part.campaign, part.task, part.attempt), hashlib.sha256()

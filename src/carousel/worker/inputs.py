@@ -3,10 +3,18 @@
 from collections.abc import Awaitable, Callable, Sequence
 
 from carousel.errors import CarouselError
+from carousel.storage.members import WrongMember
 from carousel.waits import together
 from carousel.worker.job import Job, NoResult
 
 PARALLEL_FETCHES = 16
+
+
+def without_input(error: CarouselError) -> NoResult:
+    """Return the end of an attempt that lacks an input. No further try mends a wrong member."""
+    if isinstance(error, WrongMember):
+        return NoResult("failed", "a member differs from the index", str(error))
+    return NoResult("input", f"input {error.code}", str(error))
 
 
 async def fetch_each(job: Job, fetch: Callable[[int], Awaitable[None]]) -> None:
@@ -23,7 +31,7 @@ async def for_each(chosen: Sequence[int], fetch: Callable[[int], Awaitable[None]
             for place in places:
                 await fetch(place)
         except CarouselError as error:
-            raise NoResult("input", f"input {error.code}", str(error)) from error
+            raise without_input(error) from error
 
     if count == 1:
         await lane()

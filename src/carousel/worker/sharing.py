@@ -16,7 +16,11 @@ Key = tuple[str, int]  # a copy's node and number
 
 def worth_sharing(inputs: list[Input]) -> Key | None:
     """Return the copy of a task's first input, if a second fetch of it is worth avoiding."""
-    if inputs and inputs[0].size >= WORTH_SHARING_BYTES and not inputs[0].part:
+    if (
+        inputs
+        and inputs[0].size >= WORTH_SHARING_BYTES
+        and not (inputs[0].part or inputs[0].member)
+    ):
         return inputs[0].node, inputs[0].copy
     return None
 

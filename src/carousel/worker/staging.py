@@ -44,7 +44,7 @@ class Staging:
     def source(self, wanted: Input, storage: StorageClient, in_place: bool) -> Source:
         """Return the input's storage node as its source."""
         in_sight = time.monotonic() > self._out_of_sight_until.get(wanted.node, 0)
-        in_place &= in_sight and wanted.size > SMALL_BYTES
+        in_place &= in_sight and wanted.size > SMALL_BYTES and not wanted.member
         return Source(storage.url_of(wanted.node), in_place=in_place)
 
     def note_lacking(
@@ -61,7 +61,7 @@ class Staging:
     def is_simple(self, inputs: list[Input]) -> bool:
         """Whether a busy worker's shepherd may fetch these with no regard to other attempts."""
         wanted = inputs[0]
-        plain = len(inputs) == 1 and not (wanted.shared or wanted.part)
+        plain = len(inputs) == 1 and not (wanted.shared or wanted.part or wanted.member)
         return plain and wanted.size < WORTH_SHARING_BYTES and not self.cache.has(wanted)
 
     async def stage(
@@ -81,7 +81,9 @@ class Staging:
         inputs, in_place = job.attempt.inputs, job.payload.in_place
         # Small ones travel in the client's batches, which need no connection of their own.
         sources = [
-            self.source(x, storage, in_place) if x.size > SMALL_BYTES and not x.part else None
+            self.source(x, storage, in_place)
+            if (x.size > SMALL_BYTES or x.member) and not x.part
+            else None
             for x in inputs
         ]
         lent: dict[int, Source] = {}  # by place: the cached files of which it gets private copies
@@ -111,7 +113,8 @@ class Staging:
             cached = {n for n, x in enumerate(inputs) if self.cache.has(x)}
             shared = {n for n, x in enumerate(inputs) if x.shared}
             await for_each(sorted(cached | (shared - linked)), hold)
-            if inputs[0].part or 0 in linked or 0 in lent or (sources[0] and sources[0].path):
+            is_a_range = inputs[0].part or inputs[0].member
+            if is_a_range or 0 in linked or 0 in lent or (sources[0] and sources[0].path):
                 await fetch(None)
             else:
                 await self._fetches.get(inputs[0], fetch)

@@ -13,7 +13,7 @@ from carousel.errors import CarouselError, Unavailable
 from carousel.net.line import Tls
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Input
-from carousel.storage import batch_streams, ranges, wire
+from carousel.storage import batch_streams, members, ranges, wire
 from carousel.storage.call import KEEP_S, Call
 from carousel.storage.pipe import Pipe
 from carousel.storage.survey import Survey
@@ -42,6 +42,11 @@ class Transfers:
                 return call.download_copy(get, Path(path), wanted.size)
 
         try:
+            if wanted.member:
+                with self._calls([(wanted.node, url)]) as (call,):
+                    return members.download(
+                        call, wanted.copy, wanted.member, wanted.size, Path(path)
+                    )
             if len(gets := ranges.of(wanted)) == 1:
                 came = [download(gets[0])]
             else:

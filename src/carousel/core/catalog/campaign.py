@@ -27,6 +27,7 @@ from carousel.core.catalog.records import (
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
 from carousel.core.catalog.usual import Usual
 from carousel.locality import prefetch
+from carousel.protocol import members
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import CampaignSpec, Destination, Redo, Sent, is_download
 from carousel.protocol.location import manifest_folder, place_of
@@ -275,7 +276,8 @@ class Campaign:
         """The placeholders that its command may use."""
         root = self.root
         lenient = not root.facts.declared.strict_braces
-        return Scope(tuple(root.tasks.columns), tuple(self.spec.sent), lenient)
+        columns = tuple(name for name in root.tasks.columns if name != members.FIELD)
+        return Scope(columns, tuple(self.spec.sent), lenient)
 
     @property
     def redone_total(self) -> int:

@@ -27,7 +27,9 @@ def blob_to_attach(record: r.Record) -> str | None:
 
 
 def attachments_of(record: r.Record) -> list[str]:
-    """The further bulk files that a record names, which only workers read."""
+    """The further bulk files that a record names, which the catalog never reads."""
+    if isinstance(record, r.MembersIndexed):
+        return [record.blob]
     sent = record.spec.sent if isinstance(record, r.Declared | r.Reconfigured) else {}
     return [its.sha256 for its in sent.values()]
 

@@ -59,6 +59,7 @@ class SiteFacts(msgspec.Struct):
     earlier_loss_floor: int | None = None  # if the latest restore lost nothing: `loss_floor`
     cap: r.CapSet | None = None  # the latest, which overrules cluster.toml
     pools: list[str] = []  # beside those of cluster.toml
+    member_index: list[r.MembersIndexed] = []  # the latest last, each blob once
     level: int = 1  # as in the latest LevelRaised
     refused_failures: dict[str, dict[int, None]] = {}  # for each, the files: see FailuresRefused
 
@@ -72,6 +73,9 @@ class SiteFacts(msgspec.Struct):
     def raise_level(self, record: r.LevelRaised) -> None:
         levels.require_readable(record.level)
         self.level = record.level
+
+    def index_members(self, record: r.MembersIndexed) -> None:
+        self.member_index = [*(it for it in self.member_index if it.blob != record.blob), record]
 
     def note_capacity(self, record: r.CapSet | r.PoolAdded) -> None:
         if isinstance(record, r.CapSet):

@@ -136,7 +136,8 @@ def take(catalog: Catalog, *, whole: bool) -> tuple[bytes, dict[PageKey, Page]]:
 
 
 def _site_blobs(site: SiteFacts) -> list[str]:
-    return [blob for record in site.inventory for blob in mentions.blobs_of(record)]
+    inventory = [blob for record in site.inventory for blob in mentions.blobs_of(record)]
+    return [*inventory, *(part.blob for part in site.member_index)]
 
 
 def blobs_of(facts: Facts) -> list[str]:

@@ -115,6 +115,7 @@ class Catalog:
             r.DestinationChanged: self._destination_changed,
             r.MountSeen: self._mount_seen,
             r.Limited: self._limited,
+            r.MembersIndexed: lambda record: self.site.index_members(record),
             r.LevelRaised: lambda record: self.site.raise_level(record),
             **dict.fromkeys((r.CapSet, r.PoolAdded), lambda it: self.site.note_capacity(it)),
             r.FilesFailing: self._files_failing,

@@ -26,6 +26,13 @@ class FilesScanned(Record):
     matching: bytes
 
 
+class MembersIndexed(Record):
+    """The blob lists all the members of some bundles, in place of any earlier list of those."""
+
+    blob: str
+    rows: int
+
+
 class OutdatedMarked(Record):
     """Says whether a root, or its steps, may have outputs made from a file that has changed."""
 
@@ -52,6 +59,7 @@ class CartridgeHeld(Record):
 AnyInventoryRecord = (
     FilesAdded
     | FilesMoved
+    | MembersIndexed
     | FilesCorrected
     | FilesScanned
     | OutdatedMarked

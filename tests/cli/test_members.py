@@ -1,0 +1,207 @@
+"""Members of tar and zip bundles, on a running cluster."""
+
+import hashlib
+import io
+import random
+import shutil
+import sqlite3
+import tarfile
+import zipfile
+from contextlib import closing
+
+import pytest
+
+from carousel.client import Client
+from tests.support.clusters import Shell
+
+BAD_INPUT, HELD, INCOMPLETE = 2, 3, 7
+COPY = ["cp", "{inputs}", "{output}"]
+LONG = "deep/" * 30 + "é x.nc"
+SIZES = {"run/a1.nc": 5, "run/a2.nc": 0, "run/a3.nc": 300_000, LONG: 70, "log.txt": 1_500}
+
+
+def contents(seed):
+    draw = random.Random(seed)
+    return {
+        name: draw.randbytes(size // 2) + bytes(size - size // 2) for name, size in SIZES.items()
+    }
+
+
+def write_tar(path, files, mode="w"):
+    """Return the offset of each member's header."""
+    offsets = {}
+    with tarfile.open(path, mode) as tar:
+        for name, data in files.items():
+            offsets[name], head = tar.offset, tarfile.TarInfo(name)
+            head.size = len(data)
+            tar.addfile(head, io.BytesIO(data))
+    return offsets
+
+
+def write_zip(path, files):
+    with zipfile.ZipFile(path, "w") as bundle:
+        for number, (name, data) in enumerate(files.items()):
+            bundle.writestr(name, data, zipfile.ZIP_STORED if number % 2 else zipfile.ZIP_DEFLATED)
+
+
+@pytest.fixture(scope="module")
+def carousel(tmp_path_factory):
+    """The buffer takes two of the four bundles."""
+    shell = Shell(folder := tmp_path_factory.mktemp("members"))
+    (shell_raw := folder / "raw/b").mkdir(parents=True)
+    shell.members = {}
+    for seed, name in enumerate(["one.tar", "two.tar", "three.tar", "four.zip"]):
+        (write_zip if "zip" in name else write_tar)(shell_raw / name, files := contents(seed))
+        shell.members |= {f"/b/{name}/{inner}": data for inner, data in files.items()}
+    (folder / "raw/calibration").write_text("shared")
+    shell.init("--archive", "raw", "--cap", "800kB", "--coordinators", 1, "--slots", 3)
+    with shell.cluster() as shell.local, Client(shell.site) as shell.client:
+        shell("inventory", "scan", "raw")
+        assert "Indexed 20 members of 4 bundles" in shell("inventory", "index", "/b/*")
+        yield shell
+
+
+def add(carousel, name, write):
+    (path := carousel.folder / "raw" / name).parent.mkdir(exist_ok=True)
+    result = write(path)
+    carousel("inventory", "scan", "raw")
+    return result
+
+
+def results(carousel, campaign):
+    """Return each committed output file's bytes, by the input that the manifest gives for it."""
+    carousel("wait", campaign)
+    carousel.client.fetch(campaign, folder := carousel.folder / campaign, overwrite=True)
+    return {
+        name: (folder / row["task"] / name.rpartition("/")[2]).read_bytes()
+        for row in carousel.client.manifest(campaign).to_pylist()
+        for name in row["inputs"]
+    }
+
+
+def test_a_task_gets_only_its_members_through_a_redo_and_a_restart(carousel):
+    inputs = {"members": ["*.nc"], "files_per_task": 3, "shared": ["/calibration"]}
+    reads = carousel.client.status().tape.read_files
+    carousel("submit", carousel.campaign("some", COPY, inputs))
+    wanted = {name: data for name, data in carousel.members.items() if name.endswith(".nc")}
+    assert results(carousel, "some") == wanted | {"/calibration": b"shared"}
+    assert carousel.client.campaign("some").tasks == 8
+    assert carousel.client.status().tape.read_files == reads + 5
+    carousel.local.stop("c1")
+    carousel.local.start("c1")
+    carousel.local.wait_ready()
+    carousel("redo", "some", "--name", "again", "--task", 5, "--yes")
+    assert results(carousel, "some") == wanted | {"/calibration": b"shared"}
+    assert len(list((carousel.folder / "some/5").iterdir())) == 2
+    assert "read members" in carousel("outputs", "some", "--remainder", "x.csv", status=BAD_INPUT)
+    step = carousel.campaign("raw", COPY, {"outputs_of": "some", "with_raw": True})
+    assert "`with_raw` cannot" in carousel("submit", step, status=BAD_INPUT)
+
+
+def test_a_command_must_name_all_members_and_a_pattern_must_match(carousel):
+    one = carousel.campaign(
+        "few", ["cp", "{input}", "{output}"], {"members": "*", "files_per_task": 2}
+    )
+    assert "{inputs}" in carousel("submit", one, status=BAD_INPUT)
+    slip = carousel.campaign("slip", COPY, {"members": ["*.nc", "*.cn"]})
+    assert "no member of an indexed bundle matches '*.cn'" in carousel(
+        "submit", slip, status=BAD_INPUT
+    )
+
+
+def test_map_gives_each_member_its_result(carousel):
+    mapped = carousel.client.map(lambda path: len(open(path, "rb").read()), members="*/run/*")  # noqa: SIM115
+    sizes = {name: len(data) for name, data in carousel.members.items() if "/run/" in name}
+    assert dict(mapped.items(progress=False)) == sizes
+
+
+def test_ls_and_get_name_members_beside_files(carousel):
+    listed = [(it.name, it.files) for it in carousel.client.ls("/b/one.tar/")]
+    assert listed == [("/b/one.tar/deep/", 1), ("/b/one.tar/log.txt", 1), ("/b/one.tar/run/", 3)]
+    assert [it.name for it in carousel.client.ls("/b/one.tar")] == ["/b/one.tar"]
+    for _ in range(2):
+        got = carousel.client.get(["/b/*/run/*", "/calibration"], carousel.folder / "got")
+    assert (got.files, got.already_there) == (13, 13)
+    for name in filter(lambda it: "/run/" in it, carousel.members):
+        assert (carousel.folder / "got" / name[1:]).read_bytes() == carousel.members[name]
+
+
+def test_a_bundle_that_cannot_be_read_by_member_is_named_with_the_cause(carousel):
+    whole = (carousel.folder / "raw/b/one.tar").read_bytes()
+    offsets = add(carousel, "bad/z.tar.gz", lambda path: write_tar(path, contents(0), "w:gz"))
+    for name, data in {
+        "cut.tar": whole[:100_000],
+        "ends.tar": whole[: offsets[LONG]],
+        "rotten.tar": whole[: offsets[LONG]] + b"x" * 512 + whole[offsets[LONG] + 512 :],
+        "cut.zip": (carousel.folder / "raw/b/four.zip").read_bytes()[:-30],
+        "text.tar": b"hello",
+    }.items():
+        (carousel.folder / "raw/bad" / name).write_bytes(data)
+    names = {"../up": b"1", "a/../../up": b"2", "/etc/fine": b"3", "./also": b"4", "x\udcff": b"5"}
+    add(carousel, "bad/names.tar", lambda path: write_tar(path, names))
+    found = carousel.json("inventory", "index", "/bad/*", status=INCOMPLETE)
+    assert (found["bundles"], found["members"], found["left_out"], found["failed"]) == (1, 2, 3, 6)
+    causes = dict(problem.split(": ", 1) for problem in found["problems"])
+    assert "with gzip" in causes["/bad/z.tar.gz"] and "no whole" in causes["/bad/cut.zip"]
+    assert all("damaged" in causes[f"/bad/{name}.tar"] for name in ("cut", "ends", "rotten"))
+    members = [it.name for it in carousel.client.ls("/bad/*.tar/*")]
+    assert members == ["/bad/names.tar/also", "/bad/names.tar/etc/fine"]
+
+
+def test_a_changed_bundle_never_gives_wrong_bytes(carousel):
+    add(carousel, "c/t.tar", lambda path: write_tar(path, {"old": b"a", "x": b"before"}))
+    carousel("inventory", "index", "/c/t.tar")
+    write_tar(carousel.folder / "raw/c/t.tar", {"new": b"a", "x": b"BEFORE"})  # of the same size
+    carousel("submit", carousel.campaign("stale", COPY, {"members": "/c/t.tar/x"}, retries=0))
+    carousel("wait", "stale", status=HELD)
+    assert "a member differs from the index" in carousel("failures", "stale")
+    carousel("cancel", "stale", "--yes")
+    assert "fails the checksum" in carousel("get", "/c/t.tar/x", "--to", "c", status=INCOMPLETE)
+    carousel("inventory", "index", "/c/t.tar")
+    carousel("submit", carousel.campaign("fresh", COPY, {"members": "/c/*"}))
+    assert results(carousel, "fresh") == {"/c/t.tar/new": b"a", "/c/t.tar/x": b"BEFORE"}
+    write_tar(carousel.folder / "raw/c/t.tar", {"x": bytes(20_000)})
+    carousel("inventory", "scan", "raw/c", "--to", "c.csv")
+    carousel("inventory", "correct", "c.csv", "--yes")
+    assert "has changed since it was indexed" in carousel("ls", "/c/t.tar/", status=BAD_INPUT)
+
+
+def test_an_index_of_zstash_gives_the_latest_version_of_each_file(carousel):
+    first, second = contents(10), {"log.txt": b"again"}
+    with closing(sqlite3.connect(carousel.folder / "index.db")) as database, database:
+        database.execute("create table files (name, size, mtime, md5, tar, offset)")
+        for tar, files in (("000000.tar", first), ("000001.tar", second)):
+            offsets = add(carousel, f"z/{tar}", lambda path, files=files: write_tar(path, files))
+            for name, data in files.items():
+                row = name, len(data), 0, hashlib.md5(data).hexdigest(), tar, offsets[name]
+                database.execute("insert into files values (?, ?, ?, ?, ?, ?)", row)
+    words = "inventory", "add", "--zstash", "index.db", "--under"
+    assert "'/y/000000.tar' is not in the inventory" in carousel(
+        *words, "/y", status=BAD_INPUT
+    ).replace("000001", "000000")
+    assert "5 members of 2 bundles" in carousel(*words, "/z/")
+    carousel("submit", carousel.campaign("zstash", COPY, {"members": "/z/*"}))
+    found = {name.split("/", 3)[3]: data for name, data in results(carousel, "zstash").items()}
+    assert found == first | second
+
+
+@pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
+def test_the_index_outlasts_a_failover_and_a_restore(tmp_path):
+    carousel = Shell(tmp_path)
+    (tmp_path / "raw").mkdir()
+    write_tar(tmp_path / "raw/t.tar", files := contents(0))
+    carousel.init("--archive", "raw", "--coordinators", 3)
+    with carousel.cluster() as local:
+        carousel("inventory", "scan", "raw")
+        carousel("inventory", "index", "/t.tar")
+        rows = carousel.json("status")["coordinators"]
+        local.kill(leader := next(it["name"] for it in rows if it["role"] == "leader"))
+        carousel("backup", "backup.tar")
+        local.stop()
+        for name in ("c1", "c2", "c3"):
+            local.wipe(name)
+        carousel("restore", "backup.tar", "--name", leader, "--yes")
+        local.start()
+        local.wait_ready()
+        carousel("get", "/t.tar/log.txt", "--to", "got")
+    assert (tmp_path / "got/t.tar/log.txt").read_bytes() == files["log.txt"]
