@@ -50,6 +50,9 @@ class Batches:
             return False
         if turn.window is not None or turn.skipped or self._books.hubs.get(turn.cartridge):
             return False
+        if any(need and need.linked for need in turn.campaigns):  # so most tries would fail
+            turn.batch_from = len(turn.rows[1])
+            return False
         count = len(reads)
         if len(rows := self._next_rows(turn, turn.rows, visit)) >= LEAST_FILES:
             self._order(turn, turn.rows, rows, visit, reads)
@@ -74,7 +77,7 @@ class Batches:
             need, its = turn.campaigns[number], numbers == number
             if need and need.is_live and turn.welcome.get(need, True) | (need is turn.owner):
                 opens[its] = need.queue.campaign.state[tasks[its]] == 0
-                if need.linked or not (need is turn.owner or need in turn.welcome):
+                if not (need is turn.owner or need in turn.welcome):
                     is_plain[its] = False
         rows = np.flatnonzero(opens & ~self._buffer.counted[files] | (numbers == 0))
         rows = rows[run_starts(files[rows])][:most_files]
