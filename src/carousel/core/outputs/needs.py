@@ -94,6 +94,8 @@ def kept(campaign: Campaign, tasks: Tasks | slice) -> NDArray[np.bool_]:
 
 def count_removed(campaign: Campaign, tasks: slice) -> int:
     """Count these tasks' outputs that take no room any more, because they were dropped or lost."""
+    if campaign.state[tasks].max(initial=0) < COMMITTED:  # as on most pages of a young campaign
+        return 0
     holders, dropped = campaign.holders[tasks], campaign.flags[tasks] & DROPPED != 0
     unheld = (holders[:, 0] < 0) & (holders[:, 1] < 0)
     return int(np.count_nonzero((campaign.state[tasks] >= COMMITTED) & (dropped | unheld)))

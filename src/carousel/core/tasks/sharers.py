@@ -16,6 +16,7 @@ from carousel.protocol.worker import WORTH_SHARING_BYTES
 EXTRA_WAITING = 2  # sharers that may wait on a worker, beyond its usual waiting attempts
 MOST_CAMPAIGNS = 8  # the most urgent, which are searched for a sharer
 MOST_TIES = 64  # tasks that are searched, of those that became ready at one time
+MOST_MISSES = 4  # searches in a row that find no sharer, after which the step makes no more
 SLOTS_PER_EARLY_TASK = 8  # of the pool: so many let a campaign get one more task out of turn
 _SINCE = itemgetter(0)
 
@@ -25,6 +26,7 @@ class Sharers:
         self._context, self._gate = context, gate
         self._early = Counter[int]()  # by campaign: tasks given out of turn since its last turn
         self._file, self._since = -1, 0.0  # the last shared input, and when its task became ready
+        self._misses, self._missed_at = 0, 0.0
         self._given = list[TaskQueue]()  # for each of that input's tasks that has been given out
 
     def note_turn(self, queue: TaskQueue) -> bool:
@@ -36,6 +38,10 @@ class Sharers:
         if self._early:
             self._early.pop(queue.id, None)
         self._file = -1
+        if self._misses >= MOST_MISSES:
+            if self._context.now == self._missed_at:
+                return False
+            self._misses = 0
         if size_bytes >= WORTH_SHARING_BYTES and not queue.campaign.spec.in_place:
             files = self._context.catalog.files
             for file in queue.campaign.inputs(task)[:1]:
@@ -65,8 +71,10 @@ class Sharers:
                 self._early[queue.id] = self._early[queue.id] + 1 if rank else 0
                 queue.put_first(place)
                 self._given.append(queue)
+                self._misses = 0
                 queues.insert(0, queues.pop(rank))
                 return True
+        self._file, self._misses, self._missed_at = -1, self._misses + 1, self._context.now
         return False
 
     def _place_in(self, queue: TaskQueue) -> int | None:

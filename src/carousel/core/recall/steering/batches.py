@@ -61,7 +61,10 @@ class Batches:
         return len(reads) > count
 
     def _next_rows(self, turn: Turn, table: _Table, visit: Visit) -> Ints:
-        """Return the row that would open each next file, up to any that needs a closer look."""
+        """Return the row that would open each next file, up to any that needs a closer look.
+
+        The sweep moves on to the first, past the rows for which nothing would be read.
+        """
         size, first = self._files.size, turn.cursor
         most_files, most_bytes = self._orders.wanted(visit)
         most_bytes = min(most_bytes, self._room.room_for(turn.owner) / 2)
@@ -71,23 +74,35 @@ class Batches:
         if most_files < 2 * LEAST_FILES:
             return np.zeros(0, np.int64)
         end = first + most_files * (len(turn.campaigns) - 1)
-        files, numbers, tasks = (column[first:end] for column in table[1:])
-        opens, is_plain = np.zeros(len(files), np.bool_), numbers > 0
-        for number in np.flatnonzero(np.bincount(numbers)).tolist():
-            need, its = turn.campaigns[number], numbers == number
-            if need and need.is_live and turn.welcome.get(need, True) | (need is turn.owner):
-                opens[its] = need.queue.campaign.state[tasks[its]] == 0
-                if not (need is turn.owner or need in turn.welcome):
-                    is_plain[its] = False
-        rows = np.flatnonzero(opens & ~self._buffer.counted[files] | (numbers == 0))
-        rows = rows[run_starts(files[rows])][:most_files]
-        files = files[rows]
-        is_plain = is_plain[rows] & (self._media.cartridges(files) == turn.cartridge)
+        while not len(rows := self._opening(turn, table, first, end)) and end < len(table[1]):
+            first, end = end, end + 4 * (end - first)
+        if not len(rows):
+            turn.start, turn.cursor = table[0].item(-1), len(table[1])
+            return rows
+        rows = rows[run_starts(table[1][rows])][:most_files]
+        turn.start, turn.cursor = table[0].item(rows[0]), rows.item(0)
+        files = table[1][rows]
+        is_known = [bool(it and (it is turn.owner or it in turn.welcome)) for it in turn.campaigns]
+        is_plain = np.array(is_known)[table[2][rows]]
+        is_plain &= self._media.cartridges(files) == turn.cartridge
         is_plain &= size[files].cumsum() - size[files] < most_bytes
         is_plain &= self._files.claims[files] > 0
         if owed := self._books.owed_on:
             is_plain &= np.array([file not in owed for file in files.tolist()], np.bool_)
-        return first + rows[: len(rows) if is_plain.all() else is_plain.argmin()]
+        return rows[: len(rows) if is_plain.all() else is_plain.argmin()]
+
+    def _opening(self, turn: Turn, table: _Table, first: int, end: int) -> Ints:
+        """Return those of these rows that are debts, or whose tasks the sweep would try to open."""
+        files, numbers, tasks = (column[first:end] for column in table[1:])
+        opens = np.zeros(len(files), np.bool_)
+        for number in np.flatnonzero(np.bincount(numbers)).tolist():
+            need, its = turn.campaigns[number], numbers == number
+            if need and need.is_live and (need is turn.owner or turn.welcome.get(need, True)):
+                opens[its] = need.queue.campaign.state[tasks[its]] == 0
+        opens &= ~self._buffer.counted[files]
+        if debts := self._books.debts.get(turn.cartridge):
+            opens |= np.isin(files, np.fromiter(debts, np.int32, len(debts)))
+        return first + np.flatnonzero(opens)
 
     def _order(
         self, turn: Turn, table: _Table, rows: Ints, visit: Visit, reads: list[Read]
