@@ -259,3 +259,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [trial-and-approval](trial-and-approval.md) | A trial, and approval |
 | [slow-receivers](slow-receivers.md) | Slow receivers hold the drives up |
 | [rolling-upgrade](rolling-upgrade.md) | Upgrading without a stop |
+| [short-steps](short-steps.md) | Short steps |
