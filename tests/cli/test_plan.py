@@ -15,6 +15,7 @@ from carousel.core.status import picture_for
 from carousel.inputs import inventory
 from carousel.sim import scenario, world
 from tests.support.clusters import GZIP, Shell, write_files
+from tests.support.expected_failures import known, need
 from tests.support.workloads import workload
 from tests.trials.trial import Trial
 
@@ -103,10 +104,25 @@ def planned_and_simulated(tmp_path, name, seed):
     return answers[0], simulated_s
 
 
-@pytest.mark.parametrize("name", ["helix", "busy", "sparse", "scattered", "urgent"])
-def test_the_simulation_ends_in_the_range(tmp_path, name):
-    answer, simulated_s = planned_and_simulated(tmp_path, name, 1)
-    assert answer.earliest_s <= simulated_s <= answer.latest_s
+ROUGH = known("journal/forecast-from-shares.md")
+
+
+@pytest.mark.parametrize(
+    ("name", "seed"),
+    [
+        ("busy", 1),
+        ("sparse", 1),
+        *(pytest.param(name, 1, marks=ROUGH) for name in ("helix", "scattered", "urgent")),
+        pytest.param("urgent", 3, marks=ROUGH),
+    ],
+)
+def test_the_forecast_is_near_the_simulation(tmp_path, name, seed):
+    """A miss of the range, or of 30%, fails even where a miss of 5% is expected."""
+    answer, simulated_s = planned_and_simulated(tmp_path, name, seed)
+    widest = 5 if simulated_s < 20_000 else 4  # a straggler counts for more in a short campaign
+    need(answer.earliest_s <= simulated_s <= answer.latest_s < widest * answer.earliest_s)
+    need(answer.finish_s == pytest.approx(simulated_s, rel=0.3))
+    assert answer.finish_s == pytest.approx(simulated_s, rel=0.05)
 
 
 def test_a_deadline_that_is_barely_met_is_not_promised(shell):

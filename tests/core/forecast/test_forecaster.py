@@ -31,21 +31,15 @@ def spread(mean_s, count, seed):
     return mean_s * np.random.default_rng(seed).lognormal(0, 0.2, count)
 
 
-# Under the new scheduler, the smaller campaign is forecast up to a fifth too late.
-LATE = pytest.mark.xfail(raises=AssertionError, reason="journal/forecast-from-shares.md")
-
-
-@pytest.mark.parametrize(
-    ("seconds", "priority"), [(10, 0), (10, 1), (300, 1), pytest.param(300, 0, marks=LATE)]
-)
-def test_competing_campaigns_are_forecast_well_once_paces_are_known(seconds, priority):
+@pytest.mark.parametrize("seconds", [10, 300], ids=["drives", "slots"])
+@pytest.mark.parametrize("priority", [0, 1])
+def test_competing_campaigns_are_forecast_within_a_tenth_and_steadily(seconds, priority):
     site = Site(tidy(2_400), shares=(60, 60, 60), drives=3)
     for name, files, rank in (("big", range(1_600), 0), ("small", range(1_600, 2_400), priority)):
         times = spread(seconds, len(files), rank)
         site.submit(name, each(files), seconds=times, priority=rank, estimate_s=seconds)
     for found in errors(site, max(300, 5 * seconds)).values():
-        assert len(found) > 5 and np.abs(found).max() < 1 / 3 and np.median(np.abs(found)) < 0.12
-        assert np.abs(found[len(found) // 2 :]).max() < 0.12
+        assert len(found) > 5 and np.abs(found).max() < 0.1 and np.abs(np.diff(found)).max() < 0.06
 
 
 def test_more_equal_campaigns_than_slots_all_advance_and_end_as_forecast():
@@ -71,18 +65,32 @@ def test_plan_foresees_an_urgent_request_as_status_then_does():
     before, (neighbour,) = site.status("pass").forecast_at, planned.neighbours
     assert neighbour.finish_s == pytest.approx(before - site.now, rel=0.02)
     site.submit("now", tasks, priority=1, estimate_s=20)
-    assert site.status("now").forecast_at - planned.at == pytest.approx(planned.finish_s, rel=0.1)
+    assert site.status("now").forecast_at - planned.at == pytest.approx(planned.finish_s, rel=0.05)
     site.finish()
-    assert planned.finish_s == pytest.approx(site.ends["now"] - planned.at, rel=0.15)
+    assert planned.finish_s == pytest.approx(site.ends["now"] - planned.at, rel=0.1)
 
 
-def test_long_tasks_that_fill_the_buffer_end_in_their_range():
+def test_a_request_whose_file_lies_at_the_end_of_a_mounted_cartridge_waits_for_it():
+    site = Site(tidy(2_400, 400), shares=(60, 60, 60), drives=3)
+    site.submit("pass", each(range(2_400)), estimate_s=20)
+    site.wait(300)
+    mounted = {file // 400 for file in site.reads}
+    idle = next(cartridge for cartridge in range(6) if cartridge not in mounted)
+    files = [*range(400 * idle, 400 * idle + 40), 400 * min(mounted) + 300]
+    began_s = site.now
+    site.submit("now", each(files), priority=1, estimate_s=20)
+    site.until(lambda: site.catalog.campaign("now").unfinished < 38)
+    forecast_at = site.status("now").forecast_at
+    site.finish("now")
+    assert forecast_at - began_s == pytest.approx(site.ends["now"] - began_s, rel=0.05)
+
+
+def test_long_tasks_that_fill_the_buffer_leave_the_larger_campaign_its_reserve():
     site = Site(tidy(4_000), shares=(40, 40, 40), drives=3, pools={"grid": (20, 10)})
     site.submit("pass", each(range(3_200)), seconds=spread(100, 3_200, 1), estimate_s=100)
     times = spread(1_000, 800, 2)
     site.submit("long", each(range(3_200, 4_000)), seconds=times, priority=1, estimate_s=1_000)
-    site.wait(1_000)
-    assert in_range(site, "long", 1_000) >= 0.9
+    assert np.abs(errors(site, 1_000)["long"]).max() < 0.1
 
 
 def test_a_rival_with_no_run_time_does_not_matter_where_slots_abound():
@@ -132,13 +140,22 @@ def urgent_behind_half_read_tasks():
     return site
 
 
+def test_an_urgent_campaign_that_half_read_tasks_hold_back_is_not_forecast_early():
+    assert np.median(errors(urgent_behind_half_read_tasks(), 1_000)["urgent"]) > -0.1
+
+
 def in_range(site, name, every_s):
-    """Return the part of a campaign's forecasts whose ranges hold its end."""
-    ranges = []
+    """Return the part of a campaign's forecasts whose ranges hold its end. Bound their error and
+    their width, by the campaign's time from the first look.
+    """
+    began_s, rows = site.now, []
     while site.catalog.campaign(name).unfinished:
-        ranges.append(site.status(name).forecast_range)
+        rows.append(site.status(name))
         site.wait(every_s)
-    return np.mean([first <= site.ends[name] <= last for first, last in ranges])
+    end_s, (first, last) = site.ends[name], np.transpose([row.forecast_range for row in rows])
+    assert np.median([abs(row.forecast_at - end_s) for row in rows]) < (end_s - began_s) / 4
+    assert (last - first).max() < 3 * (end_s - began_s)
+    return np.mean((first <= end_s) & (end_s <= last))
 
 
 def test_an_urgent_campaign_that_half_read_tasks_hold_back_ends_in_its_range():
@@ -154,7 +171,7 @@ def test_a_request_beside_such_tasks_ends_in_its_range():
     site.submit("look", each([2_399]), estimate_s=20, deadline=site.now + 5_000)
     site.submit("late", each([2_398]), estimate_s=20, deadline=site.now + 5)
     assert site.status("late").is_late(site.now) and not site.status("look").is_late(site.now)
-    assert in_range(site, "look", 20) >= 0.8
+    assert in_range(site, "look", 20) >= 0.9
 
 
 @pytest.mark.parametrize(("others_s", "tasks", "own_s"), [(3_000, 2, 20), (100, 8, 500)])

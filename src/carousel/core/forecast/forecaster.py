@@ -19,6 +19,7 @@ from carousel.core.forecast.crew import Crew, Places
 from carousel.core.forecast.measures import Measures
 from carousel.core.forecast.model import USUAL_SPREAD, End, Floats, Site, Work
 from carousel.core.forecast.tape_times import USUAL_RUNS, Tape
+from carousel.core.plan.demand import Ints
 from carousel.core.recall.visits import Visit
 from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.core.tasks.runtimes import MIN_SAMPLES, OVERDUE_FACTOR
@@ -42,6 +43,7 @@ class Forecaster:
         self._site, self._until = Site([], np.zeros(1), {}, 0), -math.inf
         self._tape: Tape | None = None
         self._crew: Crew | None = None
+        self.left_bytes = np.zeros(0)  # on tape, by cartridge
         self._stuck_behind: dict[int, str] = {}
 
     def end(self, look: Look, queue: TaskQueue) -> End | str:
@@ -55,6 +57,7 @@ class Forecaster:
         if self._look is not None and (look is self._look or look.now < self._until):
             return self._site
         of, self._look, self._tape, self._crew = self._of, look, self.measures.tape(), None
+        self.left_bytes = of.recall.bytes_left().astype(np.float64)
         queues = [
             it
             for it in (of.queues.running | of.queues.live).values()
@@ -106,7 +109,7 @@ class Forecaster:
     def _all_tape_s(self) -> Floats:
         if not (tape := self._tape):
             return np.zeros(1)
-        left = self._of.recall.bytes_left().astype(np.float64)
+        left = self.left_bytes
         tape_s = tape.times(cartridges := np.flatnonzero(left), left[cartridges])[0]
         for visit in self._of.visits.open.values():
             number = visit.library.number
@@ -196,17 +199,22 @@ class Forecaster:
         files = each_bytes * len(look.catalog.files) / max(look.catalog.files.total_bytes, 1)
         sizes = np.full(len(cartridges), each_bytes)
         tape_s, reading_s = tape.times(cartridges, sizes, min(max(files, 1), USUAL_RUNS))
+        mounted = {it.cartridge for it in self._of.visits.open.values() if it.mounted}
+        if 0 < len(cartridges) <= len(mounted) and mounted.issuperset(cartridges.tolist()):
+            reading_s = max(reading_s - tape.mount_s(), 0)
         visits = self._visits_for(queue) if coming_bytes else []
         if visits and (timing := self._of.timing):
-            ordered_s = (
-                min(coming_bytes, max(it.pending_bytes for it in visits)) / timing.drive_bytes_per_s
+            ordered_s = max(
+                min(coming_bytes, it.pending_bytes) / timing.drive_bytes_per_s
+                + (0 if it.mounted else tape.mount_s())
+                for it in visits
             )
             all_s = coming_bytes / timing.drive_bytes_per_s / sum(tape.drives)
             tape_s[visits[0].library.number] += all_s
-            mounting_s = 0 if all(it.mounted for it in visits) else tape.mount_s()
-            reading_s = max(reading_s + all_s, ordered_s + mounting_s)
+            reading_s = max(reading_s + all_s, ordered_s)
         first_s = 0 if queue.at_work else min(tape.mount_s(), reading_s)
-        return replace(work, tape_s=tape_s, reading_s=reading_s, first_s=first_s)
+        swept = part_on(cartridges, self.left_bytes, unordered_bytes)
+        return replace(work, tape_s=tape_s, reading_s=reading_s, first_s=first_s, swept=swept)
 
     def _visits_for(self, queue: TaskQueue) -> list[Visit]:
         """Return the visits that have its files on order. With many tasks left, that may be any."""
@@ -247,6 +255,12 @@ def out_of_reach(look: Look, queue: TaskQueue) -> str:
     if needed := closed and closed & (look.cartridges_left(queue) or set()):
         return f"it needs {look.catalog.files.cartridge_names[min(needed)]}, which is held"
     return ""
+
+
+def part_on(cartridges: Ints, left_bytes: Floats, own_bytes: float) -> float:
+    """Return the part of the others' bytes that lies on a campaign's distinct cartridges."""
+    there_bytes = left_bytes[cartridges[cartridges < len(left_bytes)]].sum() - own_bytes
+    return float(max(there_bytes, 0) / max(left_bytes.sum() - own_bytes, 1))
 
 
 def _lacks_files(queue: TaskQueue) -> bool:

@@ -92,7 +92,7 @@ class Measures:
             library_of=of.libraries.numbers,
             cartridge_bytes=files.total_bytes / max(len(files.cartridge_names), 1),
         )
-        is_known = self._mounts >= 2 * max(of.drives, 1) and self._due_s and self._held_s
+        is_known = self._mounts >= 4 * max(of.drives, 1) and self._due_s and self._held_s
         return replace(tape, factor=self._held_s / self._due_s) if is_known else tape
 
     def _observe_tape(self) -> None:

@@ -24,13 +24,12 @@ PRIORITY_FACTOR, SHORT_FRACTION = 16, 1 / 8
 TRUSTED_RUNS = 10  # with fewer run times to go, a pace shows mostly how the campaign began
 PRIOR_FRACTION = 1 / 50  # of the guessed paces: so much is added to measured ones
 MOST_SLOWING = 3  # half-read tasks cost further mounts, and the paces show how many
-RUNNING_FRACTION = 0.8  # of the buffer: the most that running tasks hold
+RUNNING_FRACTION = 0.75  # of the buffer: the most that running tasks hold
 USUAL_SPREAD = 0.25  # the deviation of the logarithm of run times, for inputs of one size
 # The range, as factors of the time that is left. Half-read tasks make a site's pace uneven.
 PLAIN_RANGE, WIDE_RANGE = (0.75, 1.3), (0.55, 1.55)
 # With no measured pace, stragglers and waits for a drive may add so many run times.
 LATE_RUNS = 16
-LAST_FACTOR = 1.15  # times the end that it has if it comes last
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,6 +52,8 @@ class Work:
     first_s: float = 0  # until a task can start
     pace: float | None = None  # the part of what is left that it has lately done in a second
     is_linked: bool = False  # its tasks have several inputs, and do not fit the buffer at once
+    swept: float = 0  # the part of the others' unread bytes that lies on its cartridges
+    shared: Mapping[str, float] = field(default_factory=dict)  # the part of each rival's inputs
     stands_for: float = 1  # campaigns, if it is one of a sample
 
     @property
@@ -106,27 +107,27 @@ class Site:
         """Return the end of a campaign that is among `works`, or that is too small to matter."""
         if work.alone_s < TRUSTED_RUNS * work.run_s:
             work = replace(work, pace=None)
-        done = self._done_meanwhile(work)
-        limit, after_s = self._time(work, done)
-        is_plain = work.pace is not None and not (work.is_linked or self._has_linked)
+        limit, after_s = self._time(work, self._done_meanwhile(work))
+        is_plain = not (work.is_linked or self._has_linked)
         before, after = PLAIN_RANGE if is_plain else WIDE_RANGE
         latest_s = after * after_s
         if work.pace is None:
-            latest_s += min(2 * after_s, LATE_RUNS * work.run_s)
-            # A long campaign may only ride along with the others, and so end with them.
-            is_long = work.alone_s > SHORT_FRACTION * self._alone_s
-            if (ahead := is_long & (self._priorities >= work.priority)).any():
-                latest_s = max(latest_s, LAST_FACTOR * self._time(work, np.maximum(done, ahead))[1])
+            latest_s += min(1.5 * after_s, LATE_RUNS * work.run_s)
+        elif work.pace and not is_plain:  # it may keep the pace that it has
+            latest_s = after * min(max(after_s, 1 / work.pace), 2 * after_s)
         run_s = max(work.run_s, self._longest_run_s(work.pools) if work.tasks else 0)
         return End(limit, float(after_s), float(before * after_s), float(latest_s + run_s))
 
-    def _time(self, work: Work, done: Floats) -> tuple[Limiter, float]:
+    def _time(self, work: Work, read: Floats) -> tuple[Limiter, float]:
         """Return what limits a campaign, and its time, if its rivals do these parts meanwhile."""
         rivals = self._counts.copy()
         if work.name in self._places:
             rivals[self._places[work.name]] -= 1
         times: dict[Limiter, float] = {}
+        # A shared file leaves the buffer only when the rivals' tasks have run too.
+        run = np.maximum(read, [work.shared.get(it.name, 0) for it in self.works])
         for limit, least_s, own_s, theirs_s in self._resources(work, rivals):
+            done = read if limit == "drives" else run
             seconds = max(least_s, own_s + float(done @ theirs_s))
             for _ in range(3):  # no rival goes faster than it would alone
                 most = np.minimum(done, seconds / self._alone_s)
@@ -188,9 +189,12 @@ class Site:
         ratios = work.alone_s / self._alone_s
         guessed = float(PRIORITY_FACTOR) ** lead * ratios * np.minimum(ratios / SHORT_FRACTION, 1)
         if work.pace is None:
-            return np.minimum(guessed, 1)
+            rides = (lead >= 0) & (PRIORITY_FACTOR * ratios > 1)  # its sweeps read for those too
+            return np.clip(guessed, work.swept * rides, 1)
         prior = PRIOR_FRACTION / work.alone_s
         measured = (self._paces + prior * np.minimum(guessed, 1)) / (work.pace + prior)
+        # A campaign's share rises as its work runs out, so the rival does less than in proportion.
+        measured = 1 - np.sqrt(1 - np.minimum(measured, 1))
         return np.minimum(np.where(self._is_measured, measured, guessed), 1)
 
     def _slots_in(self, pools: frozenset[str]) -> float:

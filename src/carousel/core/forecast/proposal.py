@@ -16,7 +16,7 @@ from carousel.core.buffer.room import under_limit
 from carousel.core.catalog.bulk import FileBatch, TaskBatch, among
 from carousel.core.catalog.records import TaskState
 from carousel.core.forecast.crew import UNKNOWN, Crew, Places
-from carousel.core.forecast.forecaster import Forecaster
+from carousel.core.forecast.forecaster import Forecaster, part_on
 from carousel.core.forecast.model import USUAL_SPREAD, End, Floats, Site, Work
 from carousel.core.forecast.tape_times import Tape
 from carousel.core.plan.demand import Demand, Flags, Ints, Want, distinct
@@ -50,6 +50,7 @@ class Picture:
     tape: Tape
     demand: Demand  # its wants are the running campaigns with several inputs a task
     file_name: Callable[[int], str]
+    left_bytes: Floats  # by cartridge: what the campaigns have yet to read
     sharers: Sequence[Sharers] = ()  # each names campaigns, with those of some files that they need
     no_drives: bool = False  # all are down or lent out, and `tape` counts them all
     stalled: frozenset[str] = frozenset()  # running campaigns that keep their claims, and stand
@@ -80,7 +81,9 @@ class Picture:
         want = Want(len(wants), tasks, np.ones(tasks.count, np.bool_), spec.priority)
         sharer = partial(_among, {spec.name: new.files})
         demand = replace(self.demand, wants=[*wants, want] if want.joined else wants)
-        return replace(self, site=new.site, demand=demand, sharers=[*self.sharers, sharer])
+        more = np.bincount(new.cartridge, new.size * ~new.claimed, len(self.left_bytes))
+        sharers, left_bytes = [*self.sharers, sharer], self.left_bytes + more
+        return replace(self, site=new.site, demand=demand, sharers=sharers, left_bytes=left_bytes)
 
 
 def _among(needed: dict[str, Ints], files: Ints) -> Iterator[tuple[str, Ints]]:
@@ -112,7 +115,7 @@ def of_files(
     )
     tape = Tape([timing], [drives], np.zeros(cartridges, np.int32), total_bytes / cartridges)
     site = Site([], np.zeros(1), {"any": slots}, shares[0])
-    return Picture(at, site, tape, demand, files.names.__getitem__)
+    return Picture(at, site, tape, demand, files.names.__getitem__, np.zeros(cartridges))
 
 
 def of_cluster(look: Look, forecaster: Forecaster, name: str) -> Picture:
@@ -155,6 +158,7 @@ def of_cluster(look: Look, forecaster: Forecaster, name: str) -> Picture:
         tape=tape,
         demand=demand,
         file_name=files.names.__getitem__,
+        left_bytes=forecaster.left_bytes,
         sharers=[sharers],
         no_drives=not of.drives,
         stalled=frozenset(it.campaign.name for it in stalled if it.open_tasks),
@@ -183,6 +187,7 @@ class _Newcomer:
         )
         is_busy = reading_s and picture.site.tape_s.max() > picture.tape.mount_s()
         wait_s = BUSY_MOUNTS * picture.tape.mount_s() if is_busy else 0
+        shared_bytes = int(self.size[self.claimed & ~self.staged].sum())
         self.work = replace(
             picture.work(spec, tasks.count),
             spread=min(math.hypot(USUAL_SPREAD, _spread_of_sizes(tasks, demand.size)), 1),
@@ -191,6 +196,12 @@ class _Newcomer:
             reading_s=reading_s + wait_s,
             first_s=0 if self.staged.any() else first_s + wait_s,
             is_linked=not tasks.single and size_bytes > sum(demand.shares),
+            swept=part_on(distinct(self.cartridge[~self.staged]), picture.left_bytes, shared_bytes),
+            shared={
+                it.name: min(self.shared_bytes.get(it.name, 0) / (it.tasks * it.task_bytes + 1), 1)
+                for it in picture.site.works
+                if size_bytes > sum(demand.shares)
+            },
         )
         self.before = picture.site
         for work in picture.recovering:  # the newcomer waits for them, and then runs beside them
