@@ -170,6 +170,8 @@ class Forecaster:
             run_s=run_s,
             spread=spread,
             running_s=runs * sum(lefts_s) / max(len(lefts_s), 1),
+            runs=runs,
+            next_s=min(lefts_s, default=0),
             last_s=max([*lefts_s, *rests_s], default=0),
             pace=None
             if bytes_per_s is None

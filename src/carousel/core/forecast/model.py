@@ -45,6 +45,8 @@ class Work:
     width: float = 1  # slots that a task takes
     spread: float = USUAL_SPREAD
     running_s: float = 0  # that its running tasks still need, in all
+    runs: int = 0  # how many are running
+    next_s: float = 0  # until the first of those ends
     last_s: float = 0  # until the last of those ends
     task_bytes: float = 0  # that a running task keeps in the buffer
     tape_s: Floats = field(default_factory=lambda: np.zeros(1))  # by library, on all its drives
@@ -116,7 +118,8 @@ class Site:
         elif work.pace and not is_plain:  # it may keep the pace that it has
             latest_s = after * min(max(after_s, 1 / work.pace), 2 * after_s)
         run_s = max(work.run_s, self._longest_run_s(work.pools) if work.tasks else 0)
-        return End(limit, float(after_s), float(before * after_s), float(latest_s + run_s))
+        earliest_s = before * (after_s if work.tasks else max(after_s - work.run_s / 4, 0))
+        return End(limit, float(after_s), float(earliest_s), float(latest_s + run_s))
 
     def _time(self, work: Work, read: Floats) -> tuple[Limiter, float]:
         """Return what limits a campaign, and its time, if its rivals do these parts meanwhile."""
@@ -149,7 +152,15 @@ class Site:
             own_s = work.slot_s / work.places
             counted_s = own_s if own_s <= work.run_s else work.run_s / 2
             after_s += work.first_s + _longest_s(work, min(work.places, work.tasks)) - counted_s
+        if work.tasks and not work.runs:
+            after_s = max(after_s, self._slot_wait_s(work.pools) + work.slot_s / work.places)
         return limit, max(after_s, work.last_s)
+
+    def _slot_wait_s(self, pools: frozenset[str]) -> float:
+        """Return the time until a slot is free in these pools."""
+        running = [it for it in self.works if it.runs and it.pools <= pools]
+        is_full = sum([it.runs * it.width for it in running]) >= self._slots_in(pools) > 0
+        return min([it.next_s for it in running]) if is_full else 0
 
     def _use(self, work: Work) -> float:
         """Return how busy the measured paces keep the drives or the slots, whichever is more."""
