@@ -119,7 +119,9 @@ class Site:
             latest_s = after * min(max(after_s, 1 / work.pace), 2 * after_s)
         run_s = max(work.run_s, self._longest_run_s(work.pools) if work.tasks else 0)
         earliest_s = before * (after_s if work.tasks else max(after_s - work.run_s / 4, 0))
-        return End(limit, float(after_s), float(earliest_s), float(latest_s + run_s))
+        if work.tasks and not work.runs:
+            after_s = max(after_s, self._slot_wait_s(work.pools) + work.slot_s / work.places)
+        return End(limit, float(after_s), float(earliest_s), float(max(latest_s + run_s, after_s)))
 
     def _time(self, work: Work, read: Floats) -> tuple[Limiter, float]:
         """Return what limits a campaign, and its time, if its rivals do these parts meanwhile."""
@@ -152,8 +154,6 @@ class Site:
             own_s = work.slot_s / work.places
             counted_s = own_s if own_s <= work.run_s else work.run_s / 2
             after_s += work.first_s + _longest_s(work, min(work.places, work.tasks)) - counted_s
-        if work.tasks and not work.runs:
-            after_s = max(after_s, self._slot_wait_s(work.pools) + work.slot_s / work.places)
         return limit, max(after_s, work.last_s)
 
     def _slot_wait_s(self, pools: frozenset[str]) -> float:
