@@ -82,8 +82,8 @@ class Picture:
         sharer = partial(_among, {spec.name: new.files})
         demand = replace(self.demand, wants=[*wants, want] if want.joined else wants)
         more = np.bincount(new.cartridge, new.size * ~new.claimed, len(self.left_bytes))
-        sharers, left_bytes = [*self.sharers, sharer], self.left_bytes + more
-        return replace(self, site=new.site, demand=demand, sharers=sharers, left_bytes=left_bytes)
+        picture = replace(self, site=new.site, demand=demand, left_bytes=self.left_bytes + more)
+        return replace(picture, sharers=[*self.sharers, sharer])
 
 
 def _among(needed: dict[str, Ints], files: Ints) -> Iterator[tuple[str, Ints]]:
