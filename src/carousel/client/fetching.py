@@ -5,17 +5,20 @@ import contextlib
 import os
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from itertools import chain, takewhile
+from functools import partial
+from itertools import chain, islice, takewhile
 from pathlib import Path, PurePosixPath
 from typing import Any
 
 import pyarrow.parquet as pq
 
 from carousel import files, waits
+from carousel.client import fetch_processes
 from carousel.client.answers import Fetched
+from carousel.client.fetch_processes import Part
 from carousel.config import Site
 from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, Unavailable
 from carousel.net.security import Credential
@@ -139,10 +142,28 @@ class Fetch:
         files.make_folder(self._folder)
         if stale:
             await waits.in_thread(lambda: self._deal_with_superseded(*stale))
+        count = fetch_processes.count_for(pq.read_metadata(manifest).num_rows)
+        copy = partial(Fetch(self._layout, self._overwrite)._copy, site, role, nodes, manifest)
+        parts: list[Part] = [partial(copy, slice(n, None, count)) for n in range(count)]
+        result = fetch_processes.added([self._result, await fetch_processes.run(parts, watch)])
+        del result.problems[MAX_PROBLEMS:]
+        return result
+
+    async def _copy(
+        self,
+        site: Site,
+        role: Credential,
+        nodes: Sequence[NodeStatus],
+        manifest: Path,
+        part: slice,
+        watch: Callable[[Fetched], object],
+        all_copied: Callable[[], Awaitable[object]],
+    ) -> Fetched:
+        """Copy that part of the manifest's outputs, and read them back."""
         away = {node.name for node in nodes if node.state not in ("up", "draining")}
         storage = StorageClient(site, role)
         storage.update(Directory([Address(node.name, node.url, 0, False) for node in nodes]))
-        rows = rows_of(manifest)
+        rows = islice(rows_of(manifest), part.start, None, part.step)
 
         async def work() -> None:
             for row in rows:
@@ -156,6 +177,7 @@ class Fetch:
             await asyncio.gather(*(work() for _ in range(AT_ONCE)))
         finally:
             await storage.close()
+        await all_copied()
         await waits.in_thread(self._settle)
         return self._result
 
