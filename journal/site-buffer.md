@@ -65,7 +65,7 @@ A service therefore recalls and releases only while it hears a leader that calls
 Keeping a spare file had a trap. A file that rots online loses its pin, and with no checksum in the inventory the next pin would take the rotten bytes for the truth. So the list keeps the first sum.
 
 `python -m bench.site_faults` strikes a cluster eight times a seed, with kills, pauses, wiped tape services and evictions.
-In seeds 1 to 12 every output was right, the disk ended as it began, and its peak was 80 to 93% of the cap. No seed recalled more files again than the site had evicted.
+In seeds 1 to 12 every output was right, the disk ended as it began, and its peak was 80 to 99% of the cap. No seed recalled more files again than the site had evicted.
 
 ## No task can write there
 

@@ -361,6 +361,8 @@ class Steering(Guarded):
                 media.note(copy.id, copy.file, visit.cartridge, visit.id)
                 visits.take_back(copy)
                 visits.settle(copy, visit)
+        if buffer.lost_files or not all(copy.store.node.up for copy in buffer.lost):
+            self.visitors.go_back()
         books.arrived(buffer.lost)
         lost = [np.array([copy.file for copy in buffer.lost], np.int32), *buffer.lost_files]
         buffer.forget_losses()
