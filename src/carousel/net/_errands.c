@@ -29,7 +29,7 @@ enum { SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYN
        SEND_BODY, FILL_BODY, TAKE_PAGES, HASH };
 /* Troubles. A positive one is a file's errno. */
 enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5, FORGED = -6 };
-enum { VERSION = 8, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+enum { VERSION = 9, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
 /* So many bytes of TLS records are read at once, in a stream that is longer than the least. */
 enum { GATHERED_BYTES = 1 << 17, LEAST_GATHERED_BYTES = 1 << 17, MOST_RECORD_BYTES = 19 << 10 };
 enum { SPACE_BYTES = CACHED_BYTES + GATHERED_BYTES };
@@ -474,6 +474,23 @@ static PyObject *take(PyObject *module, PyObject *arguments) {
     return outcome;
 }
 
+static PyObject *sum_file(PyObject *module, PyObject *arguments) {
+    int file;
+    long long most, total = 0;
+    uint32_t sum;
+    ssize_t count = 0;
+    if (!PyArg_ParseTuple(arguments, "iLI", &file, &most, &sum)) return NULL;
+    char *space = malloc(CACHED_BYTES);
+    if (!space) return PyErr_NoMemory();
+    Py_BEGIN_ALLOW_THREADS
+    while (total < most && (count = read(file, space, least(most - total, CACHED_BYTES))) > 0)
+        sum = lent.adler32(sum, space, (uint32_t)count), total += count;
+    Py_END_ALLOW_THREADS
+    if (count < 0 && errno != EINTR) PyErr_SetFromErrno(PyExc_OSError);
+    free(space);
+    return PyErr_Occurred() ? NULL : Py_BuildValue("NI", PyBool_FromLong(count), sum);
+}
+
 static PyObject *lend(PyObject *module, PyObject *arguments) {
     int version;
     PyObject *addresses;
@@ -492,6 +509,7 @@ static void forget_runners(void) {
 static PyMethodDef functions[] = {
     {"lend", lend, METH_VARARGS, "Take the addresses of the functions that errands call."},
     {"start", start, METH_VARARGS, "Start an errand, whose outcome is written to a pipe."},
+    {"sum_file", sum_file, METH_VARARGS, "Add a file's next bytes to an adler32."},
     {"take", take, METH_VARARGS, "Take steps on this thread, and return their outcome."},
     {NULL, NULL, 0, NULL},
 };

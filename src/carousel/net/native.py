@@ -1,6 +1,7 @@
 """Loads the native module, and lends it the functions for TLS and for checksums."""
 
 import ctypes
+import os
 import struct
 from typing import Any
 
@@ -8,7 +9,10 @@ from cryptography.hazmat.bindings._rust import _openssl
 from xxhash import _xxhash  # type: ignore[attr-defined]
 from zlib_ng import zlib_ng
 
-VERSION = 8  # of _errands.c. A build of another, left in a checkout, is not used
+from carousel import streams
+
+VERSION = 9  # of _errands.c. A build of another, left in a checkout, is not used
+SUMMED_BYTES = 256 << 20  # in one call
 _TLS_FUNCTIONS = (
     *("SSL_read", "SSL_write", "SSL_get_error", "ERR_clear_error", "SSL_set_fd", "SSL_set_bio"),
     *("BIO_new_mem_buf", "BIO_set_mem_eof_return"),
@@ -29,7 +33,7 @@ def _exported(module: object, name: str) -> int:
 
 
 try:
-    from carousel.net._errands import lend
+    from carousel.net._errands import lend, sum_file
 
     _tls = [address(ffi.addressof(lib, name)) for name in _TLS_FUNCTIONS]
     _sums = [_exported(zlib_ng, "zng_adler32"), _exported(_xxhash, "XXH3_128bits_update")]
@@ -38,3 +42,15 @@ try:
     IS_LOADED = all(_sums)
 except (ImportError, TypeError):
     IS_LOADED = False
+
+
+def sum_more(descriptor: int, checksum: streams.Adler32) -> bool:
+    """Add a file's next bytes to the checksum, and return False at the file's end.
+
+    In Python, threads that do this at once spend their time on handing over the interpreter's lock.
+    """
+    if not IS_LOADED:
+        checksum.update(piece := os.read(descriptor, streams.CHUNK_BYTES))
+        return bool(piece)
+    has_more, checksum.value = sum_file(descriptor, SUMMED_BYTES, checksum.value)
+    return has_more

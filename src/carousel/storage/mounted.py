@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from carousel import own_files, streams
+from carousel.net import native
 from carousel.threads import Threads
 
 T = TypeVar("T")
@@ -18,7 +19,6 @@ T = TypeVar("T")
 SCHEME = "file://"  # before the path, which is not escaped
 SILENCE_S = 300.0
 PIECE_BYTES = 4 << 20
-SUMMED_BYTES = 256 << 20  # in one call, which must end within the silence
 MAX_THREADS = 256  # for each root
 
 
@@ -68,12 +68,7 @@ async def examine(root: str, path: str, own: Sequence[Path], sums: bool) -> tupl
     checksum = streams.Adler32()
 
     def sum_more() -> bool:
-        space = memoryview(bytearray(min(streams.CACHED_BYTES, size_bytes + 1)))
-        for _ in range(SUMMED_BYTES // streams.CACHED_BYTES):
-            if not (count := file.readinto(space)):
-                return False
-            checksum.update(space[:count])
-        return file.tell() <= size_bytes
+        return native.sum_more(file.fileno(), checksum) and file.tell() <= size_bytes
 
     file, size_bytes = await _patiently(functools.partial(_open, root, path, own), root, path)
     try:

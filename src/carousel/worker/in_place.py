@@ -16,6 +16,7 @@ from collections.abc import Sequence
 from io import FileIO
 
 from carousel import streams
+from carousel.net import native
 from carousel.protocol.worker import Input
 from carousel.storage.wire import Reply
 from carousel.worker import hiding
@@ -146,7 +147,10 @@ class InPlace:
         key, began = (path, _stamp(file), adler32), time.monotonic()
         if began < self._trusted_until.get(key, 0):
             return True
-        if streams.adler32_of(os.dup(file.fileno())) != adler32:
+        checksum = streams.Adler32()
+        while native.sum_more(file.fileno(), checksum):
+            pass
+        if checksum.value != adler32:
             return False
         with self._lock:
             now = time.monotonic()
