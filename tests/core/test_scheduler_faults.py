@@ -230,3 +230,12 @@ def test_a_new_leader_knows_what_held_tasks_keep_though_nothing_runs(monkeypatch
             receive(site.now, *hello)
     site.wait(500)
     assert site.status("bad").why.message == before
+
+
+def test_reads_that_a_lost_node_missed_are_made_before_their_cartridge_is_unmounted():
+    site = Site(tidy(480, 120), shares=(40,) * 4, pools={"grid": (4, 8)})
+    site.submit("all", each(range(480)))
+    site.wait(400)
+    site.nodes.storage["s1"].kill(site.now)
+    site.finish("all")
+    assert len(site.mounts) == 4

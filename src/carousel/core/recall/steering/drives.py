@@ -101,7 +101,7 @@ class Drives:
             visit.more, mount.look_at = True, self._context.now
 
     def go_back(self) -> None:
-        """A node has lost or missed files. Each sweep looks behind it before it leaves its drive."""
+        """Have each sweep look back before it ends, for files that a node has lost or missed."""
         for turn in (mount.turn for mount in self.mounts.values()):
             if turn and turn.is_sweep:
                 turn.wraps = True
