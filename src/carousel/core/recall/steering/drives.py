@@ -100,12 +100,6 @@ class Drives:
         if visit.id in self._visits.feeding:
             visit.more, mount.look_at = True, self._context.now
 
-    def go_back(self) -> None:
-        """Have each sweep look back before it ends, for files that a node has lost or missed."""
-        for turn in (mount.turn for mount in self.mounts.values()):
-            if turn and turn.is_sweep:
-                turn.wraps = True
-
     def waits_for(self, need: Need, cartridge: int) -> bool:
         """If the cartridge is in use, have the campaign woken when it is free, and return True."""
         if is_in_use := cartridge in self._on:

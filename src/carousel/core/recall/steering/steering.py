@@ -362,7 +362,9 @@ class Steering(Guarded):
                 visits.take_back(copy)
                 visits.settle(copy, visit)
         if buffer.lost_files or not all(copy.store.node.up for copy in buffer.lost):
-            self.visitors.go_back()
+            for turn in (mount.turn for mount in self.visitors.mounts.values()):
+                if turn and turn.is_sweep:  # it goes back for them before it leaves its drive
+                    turn.wraps = True
         books.arrived(buffer.lost)
         lost = [np.array([copy.file for copy in buffer.lost], np.int32), *buffer.lost_files]
         buffer.forget_losses()
