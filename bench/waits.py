@@ -42,7 +42,7 @@ def visits(rows):
     """For each campaign and cartridge: seconds until the last byte, and until the drive is free."""
     tail, key = col("position") + col("size"), ["campaign", "cartridge"]
     move = travel(col("position") - tail.shift().over(key).fill_null(0)) + col("size") / rate
-    rows = rows.unique(["campaign", "file"]).sort(*key, "position")
+    rows = rows.unique(["campaign", "file"]).sort(*key, "position", "size")
     if tape := serpentine_of(lib):
         reach = ((col("position") / tape.wrap_bytes + 1) % 2 - 1).abs().max()
         reading = col("size").sum() / rate + pl.len() * lib["file_s"]

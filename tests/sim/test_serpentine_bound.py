@@ -3,6 +3,7 @@
 from itertools import permutations
 
 import numpy as np
+import polars as pl
 import pytest
 from scipy.sparse.csgraph import csgraph_from_dense, floyd_warshall
 
@@ -64,6 +65,28 @@ def test_no_order_of_a_visit_is_quicker_than_the_bound(reading_s, effort):
         shares.append(bounds.visit_s(starts, ends, effort) / best_s)
     assert max(shares) <= 1 + 1e-9
     assert not effort or reading_s < 104 or np.mean(shares) > 0.9
+
+
+def test_a_head_on_the_middle_of_a_wrap_may_still_gain_by_crossing_it():
+    timing, bounds = tapes(160)
+    heads = (np.arange(WRAPS) + 0.5) * WRAP_BYTES
+    targets = heads + WRAP_BYTES / 8
+    assert (bounds.move_s(heads, targets) <= travel_s(timing, heads, targets, np.minimum)).all()
+
+
+def test_an_empty_file_at_the_start_of_another_adds_nothing_to_the_bound(tmp_path):
+    folder = workload(tmp_path, "sparse", cap_tb=400, files=2_000, cartridges=2)
+    spec = folder / "scenario.toml"
+    wound = "[library]\nwraps = 112\ncartridge_bytes = 6_700_000_000_000"
+    spec.write_text(spec.read_text().replace("[library]", wound))
+    Shell(tmp_path)("simulate", folder, "--trace", tmp_path / "trace")
+    referee = Referee(folder, tmp_path / "trace")
+    names, files, inputs = list(referee.campaigns), referee.files, referee.inputs
+    plain_s = referee.drive_seconds(names)[0]
+    twin = pl.col("id") + files.height
+    referee.files = pl.concat([files, files.with_columns(twin, pl.col("size") * 0)])
+    referee.inputs = pl.concat([inputs, inputs.with_columns(twin)])
+    assert referee.drive_seconds(names)[0] == pytest.approx(plain_s, rel=1e-3)  # a search differs
 
 
 def test_the_referee_passes_a_simulated_run_and_refuses_it_with_linear_moves(tmp_path):
