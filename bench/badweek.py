@@ -448,7 +448,61 @@ def seismic(seed):
     return s
 
 
-WORKLOADS = {w.__name__: w for w in (trains, weather, sky, biobank, beamlines, seismic)}
+def films(seed):
+    """A broadcaster's archive, with files of very uneven size and one input a task. A migration
+    reads all, on a pool that is away each working day. A thin pass makes subtitles, with a bad
+    release. A third restores a few series slowly. Editors fetch whole series. Then news breaks."""
+    s = Site(seed, drives=8, rate=360 * MB, cartridge=12 * TB, cap=60 * TB)
+    counts = np.clip(s.sizes(600, 40, 1.0), 3, 200).astype(int)
+    block = np.repeat(np.arange(600), counts)
+    files = s.family(np.minimum(s.sizes(len(block), 36 * GB, 1.1), 400 * GB), block, 1, 2, 0.05)
+    series, odds = by_block(files, counts), s.zipf(600, 1.0)
+    s.pool("nights", s.campaign("migrate", cut(files, 1), 0.5 * HOUR, pool="nights") / 1.5)
+    thin = files[s.rng.random(len(files)) < 0.1]
+    s.pool("grid", s.campaign("subtitle", cut(thin, 1), 600, day=0.3) + 100)
+    old = [t for e in s.some(odds, 40) for t in cut(series[e], 1)]
+    s.pool("gpu", s.campaign("restore", old, 3 * HOUR, day=0.1, pool="gpu") / 3)
+    s.pool("users", 200)
+    for day in range(12):
+        s.event("pool_down", day + 0.4, day + 0.65, pool="nights")
+    s.event("campaign_broken", 1.1, 1.9, campaign="subtitle")
+    s.urgent("news", [t for e in s.some(odds, 5) for t in cut(series[e], 1)], 900, day=1.5)
+    for group, day in s.crowd(300, 3.5, groups=12):
+        s.request(group, cut(s.stretch(series[s.rng.choice(600, p=odds)], 3, 40), 1), day)
+    return s
+
+
+def radio(seed):
+    """A radio telescope, whose observations are striped over eight cartridges. Imaging takes
+    sixteen sub-bands and a calibrator, and a search takes every third file. A second imaging
+    starts late, and fails at first. Half of the drives go for a day. A transient is urgent."""
+    s = Site(seed, drives=16, rate=300 * MB, cartridge=6 * TB, cap=80 * TB)
+    counts = 16 * np.clip(s.sizes(500, 6, 0.6), 1, 20).astype(int)
+    block = np.repeat(np.arange(500), counts)
+    files = s.family(s.sizes(len(block), 28 * GB, 0.2), block, stripe=8, repacked=0.01)
+    seen, odds = by_block(files, counts), s.zipf(500, 0.8)
+    calibrators = s.family(s.sizes(25, 60 * GB, 0.2), HUB)
+
+    def images(chosen):
+        return [t for o in chosen for t in cut(seen[o], 16, calibrators[o // 20])]
+
+    work = s.campaign("image", images(s.some(odds, 400)), 0.8 * HOUR)
+    work += s.campaign("deep", images(s.some(odds, 80)), 1.5 * HOUR, day=0.9)
+    s.pool("grid", work)
+    s.pool("gpu", s.campaign("search", cut(files[::3], 1), 1_200, pool="gpu") / 2)
+    s.pool("users", 150)
+    s.event("campaign_broken", 0.9, 1.4, campaign="deep")
+    s.event("drives_down", 1.8, 2.8, count=8)
+    s.urgent("transient", images(s.some(odds, 4)), 0.5 * HOUR, day=2.1)
+    for group, day in s.crowd(300, 3.5, groups=20):
+        o = s.rng.choice(500, p=odds)
+        s.request(group, cut(s.stretch(seen[o], 4, 32), s.rng.choice([1, 16])), day)
+    return s
+
+
+WORKLOADS = {
+    w.__name__: w for w in (trains, weather, sky, biobank, beamlines, seismic, films, radio)
+}
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(
