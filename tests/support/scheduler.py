@@ -88,6 +88,7 @@ class Site(Observer):
         tapes=("tape",),
         portions=None,
         others=None,
+        **timing,
     ):
         library = Library(
             inventory="",
@@ -97,6 +98,7 @@ class Site(Observer):
             unmount_s=5,
             locate_s=1,
             locate_bytes_per_s=10 * FILE_BYTES,
+            **timing,
         )
         pools = [
             Pool(name=name, nodes=workers, slots_per_node=slots)

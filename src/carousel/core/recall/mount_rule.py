@@ -19,6 +19,13 @@ def waits_for_age(timing: Timing | None, visit: Visit) -> bool:
     return visit.pending_bytes < rule.bytes and len(visit.pending) < rule.files
 
 
+def due_at(visit: Visit) -> float:
+    """Return when the site's rule allows the visit a drive."""
+    timing = visit.library.timing
+    rule = timing and timing.mount_rule
+    return visit.since + (rule.age_s if rule and waits_for_age(timing, visit) else 0)
+
+
 def queue_is_short(timing: Timing | None, visits: Iterable[Visit], drives: int) -> bool:
     """Whether the drives would be through the waiting visits before a new one was old enough.
 

@@ -45,8 +45,7 @@ class Mount:
     dry_at: float = math.inf  # when the reads on order should be over
     look_at: float = math.inf  # when its next turn is to be chosen
     latest: float = math.inf  # when it must have a drive, if it is one too many
-    due_at: float = 0  # when the site's rule allows it a drive
-    asker: Need | None = None  # the quick campaign for which it waits until then
+    asker: Need | None = None  # the quick campaign for which it was queued under a mount rule
     is_cut: bool = False
     is_parked: bool = False  # it has nothing to read, and keeps its drive while it waits for room
 
@@ -139,12 +138,16 @@ class Drives:
         spare = self._guarded.drives_in(library) - len(visits.feeding_in[library])
         if library.timing and library.timing.mount_rule:  # those that wait for it take no drive yet
             fed = filter(None, map(self.mounts.get, visits.feeding_in[library]))
-            spare += sum([it.due_at > self._context.now and not it.visit.mounted for it in fed])
+            spare += sum(map(self._is_early, fed))
         if len(visits.open_in[library]) > len(visits.feeding_in[library]):
             soon = self._context.now + self._scale.toll_s
             for mount in map(self.mounts.get, visits.open_in[library].keys() - visits.feeding):
                 spare -= bool(mount and not mount.is_cut and soon < mount.dry_at < math.inf)
         return spare
+
+    def _is_early(self, mount: Mount) -> bool:
+        """Return whether the visit is too short and too young for the site to mount it."""
+        return self._context.now < mount_rule.due_at(mount.visit)
 
     def _assign(self, library: Library) -> None:
         while self._turns.is_wanted(library) and self._may_begin(library):
@@ -155,7 +158,7 @@ class Drives:
             parked = self._parked(library) if self._spare(library) == 0 else []
             if not (parked and self._begin_any(library)):
                 return
-            if parked := [mount for mount in parked if mount.is_parked]:
+            if (parked := [mount for mount in parked if mount.is_parked]) and self._spare(library):
                 self._close(min(parked, key=lambda mount: len(mount.visit.pending)))
 
     def _may_begin(self, library: Library) -> bool:
@@ -185,7 +188,8 @@ class Drives:
         if turn and (mount := self._on.get(turn.cartridge)) and mount.visit.more:
             if not self._take_over(mount, turn):
                 self._turns.rest(need, library)
-            return None
+                return None
+            return None if mount.visit.mounted else mount
         if not (turn and (mount := self._begin(turn))):
             self._turns.rest(need, library)
             return None
@@ -209,6 +213,8 @@ class Drives:
         if not (mount := self._on.get(cartridge)):
             return True
         turns, turn = self._turns, mount.turn
+        if mount.visit.more and self._is_early(mount) and not turns.is_quick(need):
+            return True
         if turn and turn.owner is not need and mount.visit.mounted:
             takes = self._has_read(mount) and turns.is_quick(need)
             if mount.is_parked or (takes and turns.may_cut(need, turn.owner)):
@@ -228,14 +234,9 @@ class Drives:
         self.mounts[mount.visit.id] = self._on[turn.cartridge] = mount
         self._begin_turn(mount, turn)
         # It stays open while it waits, so that others who want the cartridge can follow it.
-        rule = self._timing(mount).mount_rule
-        if rule and mount_rule.waits_for_age(self._timing(mount), mount.visit):
-            mount.due_at = self._context.now + rule.age_s
-            if turn.is_quick:
-                mount.asker = turn.owner
-                self._context.timers.set(mount.due_at, self._come_due, mount)
-        elif rule and turn.is_quick:
+        if turn.is_quick and self._timing(mount).mount_rule:
             mount.asker = turn.owner
+            self._context.timers.set(mount_rule.due_at(mount.visit), self._come_due, mount)
         self._visits.order(mount.visit, reads)
         return mount
 
@@ -406,9 +407,9 @@ class Drives:
             mount.turn.start, mount.turn.is_through = start, False
 
     def _take_over(self, mount: Mount, turn: Turn) -> bool:
-        """Return False if the drive waits for room, and this turn would only wait too."""
+        """Return False if the visit waits for room or for its age, and this turn adds nothing."""
         reads = list[Read]()
-        if mount.is_parked:
+        if mount.is_parked or not mount.visit.mounted:
             if self._fill(mount, turn, reads) and not reads:
                 return False
             self._visits.order(mount.visit, reads)
@@ -454,7 +455,7 @@ class Drives:
         latest = now + WAIT * self._scale.toll_s
         kept = [it for it in mounts if it.visit.mounted and not self._leaves_by(it, latest)]
         spare = self._guarded.drives_in(library) - len(kept)
-        for mount in (it for it in mounts if not it.visit.mounted and it.due_at <= now):
+        for mount in (it for it in mounts if not (it.visit.mounted or self._is_early(it))):
             spare -= 1
             asker = mount.asker if spare < 0 else None
             if asker and (victim := self._victim(asker, library, mounted=True)):
@@ -523,7 +524,7 @@ class Drives:
 
     def _cut(self, mount: Mount) -> None:
         mount.is_cut = True
-        self._take_back(mount)
+        self._take_back(mount, keep=mount.asker)
         self._close(mount)
 
     def level(self) -> None:

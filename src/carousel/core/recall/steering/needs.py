@@ -137,6 +137,7 @@ class Need:
     drives: int = 0
     parked: int = 0  # of those, the drives that wait for room
     density: float = 1  # the part of the recent reads in its turns that were its own
+    slowdown: float = 1  # the time to read its files with the moves between them, over that without
     need_s: float = 0  # the time that it needs of all drives
     load_s: float = 0  # what that adds to its party's need
     declared: tuple[float, float] | None = None  # its unread bytes and mounts when it arrived
@@ -149,6 +150,7 @@ class Need:
     served_at: float = -math.inf  # when its last turn began
     usual_slots: int = 0
     uptime: float = 1  # of its workers, over the last days
+    catches_up: bool = False  # its workers have come back from an outage, and outpace the drives
     tickets: dict[Library, int] = field(default_factory=dict)  # its valid entries in the queues
     nap_s: float = 0
     wake_at: float = math.inf

@@ -48,6 +48,9 @@ class Orders:
         keeps_up = need.counted_bytes and not need.backlog_bytes
         room_bytes = max(window_bytes, 2 * (window_bytes - need.opened_bytes) * bool(keeps_up))
         self._start_bytes = START_FRACTION * room_bytes / scale.drives
+        if not visit.mounted:  # a smaller order would hold its room while it waits for its age
+            due_bytes = min(mount_rule.least_order_bytes(timing), scale.cap_bytes / scale.drives)
+            self._start_bytes = max(self._start_bytes, due_bytes)
         least_bytes = max(short_order_bytes(timing), mount_rule.least_order_bytes(timing))
         self._ahead_bytes = least_bytes = min(least_bytes, self._start_bytes)
         if timing.mount_rule or timing.orders_whole_visits or (visit.mounted and not short):

@@ -8,8 +8,9 @@ import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.context import Context
-from carousel.core.plan.demand import Ints, distinct
+from carousel.core.plan.demand import Flags, Ints, distinct, run_starts
 from carousel.core.recall.media import Media
+from carousel.core.recall.mount_rule import least_order_bytes
 from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.needs import WAITING, Need, Party, Refusal
@@ -20,6 +21,7 @@ from carousel.protocol.read_order import read_order
 
 ERRAND = 4  # mounts: a quick campaign's stop that reads for less time is opened at once
 RUN = 32  # mounts: a new sweep needs room to read for so long
+GAP = 8  # mounts: a sweep skips so long a stretch, if only longer campaigns read it
 HOLD = 16  # a mount is worth this many times its part of the drives' time, in time of the buffer
 MAX_CARRIED = 64  # campaigns whose tasks one sweep opens
 MAX_EARLY = 2**12  # files that one mount books in passing
@@ -77,6 +79,7 @@ class Reading:
         scale = self._scale
         window_bytes = min(scale.cap_bytes, 2 * self._room.window_bytes(need))
         run_bytes = min(RUN * scale.toll_bytes, window_bytes / 4 / scale.drives)
+        run_bytes = max(run_bytes, min(least_order_bytes(scale.timing), window_bytes / 4))
         needs_run = need.backlog_bytes or (need.has_opened and not need.is_request)
         free_bytes = self.free_for(need) - (min(run_bytes, need.unread_bytes) if needs_run else 0)
         return not need.parked and free_bytes > 0 and not self._room.is_full(need, 1 / 2)
@@ -148,6 +151,9 @@ class Reading:
         positions = self._media.positions(files, cartridge)
         rows = np.flatnonzero(positions >= turn.start)
         rows = rows[np.lexsort((files[rows], positions[rows]))]
+        later = np.array([bool(it and self._turns.defers(turn.owner, it)) for it in turn.campaigns])
+        if later.any() and len(rows):
+            rows = rows[~self._in_long_gaps(files[rows], later[numbers[rows]])]
         timing = self._media.libraries.of(cartridge).timing
         if timing and timing.serpentine and any(it and it.linked for it in turn.campaigns):
             turn.window = turn.window or deque()
@@ -160,6 +166,15 @@ class Reading:
         starts = np.minimum.accumulate(positions[rows][::-1])[::-1].copy()
         turn.cursor, turn.looked_up, turn.batch_from, turn.news = 0, 0, 0, books.news[cartridge]
         return starts, files[rows], numbers[rows], tasks[rows]
+
+    def _in_long_gaps(self, files: Ints, may_wait: Flags) -> Flags:
+        """Return which rows, sorted by position, lie in a long stretch of files that may wait."""
+        firsts = run_starts(files)
+        waits = np.logical_and.reduceat(may_wait, firsts)
+        gap = np.cumsum(~waits)
+        gap_bytes = np.bincount(gap, self._files.size[files[firsts]] * waits)
+        waits &= gap_bytes[gap] > GAP * self._scale.toll_bytes
+        return waits.repeat(np.diff(firsts, append=len(files)))
 
     def begin_tranche(self, turn: Turn) -> None:
         turn.looked_up = turn.batch_from = 0

@@ -12,7 +12,7 @@ from carousel.core.recall.steering.scale import Scale
 OLD_HOURS = 2  # a younger pin is left to the sweep that made it
 SEEDS, TASKS = 16, 128  # the bounds of the search: pins for each tick, and tasks for each pin
 MANY = 1 / 16  # of the cap: fewer pins are left alone
-PRICE = 1 / 4000  # of the cap: what a mount must free, when pins equal the usable room
+PRICE = 1 / 1000  # of the cap: what a mount must free, when pins equal the usable room
 MAX_PINS_SEEN = 2**14  # in one tick
 
 
@@ -41,8 +41,10 @@ class Relief:
                 tries -= 1
                 for need, task in self._tasks_around(file):
                     waits = need.mark_at[task] == WAITING
+                    new = books.unbooked(need.queue.campaign.inputs(task))
                     if waits and self._room.try_open(need, task, need, Welcome(), frees=True):
                         break
+                    books.fronts.difference_update(new)  # or each would begin a sweep
 
     def _readers(self, file: int) -> int:
         """Return how many unopened tasks of linked campaigns read the file."""

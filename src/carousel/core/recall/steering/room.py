@@ -313,13 +313,14 @@ class Room:
 
     def _window_left(self, need: Need, free: float) -> float:
         opened, cap, quickest = need.opened_bytes, self._scale.cap_bytes, self._quickest
-        if quickest and self._run_s(need) > SLOWER * self._run_s(quickest):
-            free -= max(0, KEEP * cap - quickest.opened_bytes - quickest.pinned_bytes)
         stuck = max(0, self._stuck_bytes - need.stuck_bytes)
         earned = min((max(free, 0) / 2 + need.counted_bytes) / (CAUTION * stuck + 1), GREED)
         times = min(GREED, FIRST_GREED + GREED * need.counted_bytes / cap, max(earned, earned**3))
         times = max(times, LEAST_GREED * min(1, 3 * (1 - stuck / cap)) ** 2)
         left = (times * free - opened) / (1 + times)
+        if quickest and self._run_s(need) > SLOWER * self._run_s(quickest):
+            kept = KEEP * cap - quickest.opened_bytes - quickest.pinned_bytes
+            left = min(left, free - kept)
         if not self.has_requests():
             return left
         window = WINDOW * (self.usable_bytes() + need.backlog_bytes)
@@ -338,7 +339,13 @@ class Room:
         return backlog_bytes > part * self._backlog_limit(need) or need.queue.listed > MAX_READY
 
     def _may_prefetch(self, need: Need) -> bool:
-        """Return whether tape has no other use, and all that the campaign lacks has ample room."""
+        """Return whether there is ample room for a campaign whose workers come and go, or for all
+        that the campaign lacks while tape has no other use.
+        """
+        if need.catches_up and not (need.queue.failing or need.queue.campaign.facts.paused):
+            idle_bytes = self._books.pinned_bytes + self.backlog_bytes + need.unready_bytes
+            if idle_bytes < PREFETCH * self._scale.cap_bytes:
+                return True
         if not (self._is_idle and need.stops):
             return False
         most = LADEN if need.is_request else PREFETCH
@@ -380,7 +387,7 @@ class Room:
         return (
             pinned + size <= (EARLY if self.has_requests() else EARLY_ALONE) * cap
             and self._ahead_bytes() + self.line.width_bytes + size <= IDLE * cap
-            and self.free_bytes - size >= (1 - CEILING) * cap
+            and self.free_bytes - size >= (1 - TOP) * cap
             and not self._is_closed([file])
             and self._is_granted([file])
         )

@@ -14,11 +14,13 @@ from carousel.core.recall.media import Media
 from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.balance import Balance
 from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.index import FEW_TASKS
 from carousel.core.recall.steering.needs import Need, Refusal, Standing
 from carousel.core.recall.steering.reading import ERRAND, PASSABLE, Reading, Turn
 from carousel.core.recall.steering.room import Room
 from carousel.core.recall.steering.scale import Scale
 from carousel.core.recall.steering.turns import Turns
+from carousel.protocol.travel import hop_s
 
 WORTH = 96  # debts get a mount once the tasks that wait for them hold this part of the free room
 NEAR = 2  # times the drives: a cartridge so near the route's head is swept when it has debts
@@ -57,9 +59,22 @@ class Routes:
             last = cartridge if self._files.tranches else -volume[cartridge]
             return is_alone, rank.get(cartridge, math.inf), cartridge in self._balance.doubled, last
 
-        need.routes = {}
+        need.routes, need.slowdown = {}, self._slowdown(need)
         for cartridge in sorted(need.stops, key=order):
             need.routes.setdefault(self._media.libraries.of(cartridge), deque()).append(cartridge)
+
+    def _slowdown(self, need: Need) -> float:
+        """Return how much the moves between files prolong the reading, on a few of the stops."""
+        if not need.index or need.linked or need.index.count <= FEW_TASKS:
+            return 1  # linked tasks have files beside their leads, and few files cost mostly mounts
+        timing, reading_s, moving_s = self._scale.timing, 0.0, 0.0
+        for cartridge in islice(need.stops, 0, None, len(need.stops) // TRIES + 1):
+            files = distinct(need.index.leads.at(cartridge)[0])
+            positions, sizes = self._media.positions(files, cartridge), self._files.size[files]
+            gaps = np.maximum(np.sort(positions)[1:] - np.sort(positions + sizes)[:-1], 0)
+            reading_s += sizes.sum() / timing.drive_bytes_per_s
+            moving_s += hop_s(timing, gaps, np.minimum).sum() + timing.file_s * len(files)
+        return float(1 + moving_s / reading_s) if reading_s else 1
 
     def plan(self, need: Need, library: Library, may_have: MayHave) -> Turn | None:
         """Return debts that are worth a mount, or the route's next cartridge, or any debts."""

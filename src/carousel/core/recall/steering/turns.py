@@ -22,6 +22,7 @@ STRAGGLER = 3  # times the usual run time: what a campaign's last task may take
 STARVING, SATED = 0.9, 1.3  # of what a campaign's slots can take: the supply at which it is so
 OFTEN = 1 / 8  # of the sweeps: when more are cut short, a sweep may leave longer campaigns out,
 FAVOUR = 1 / 64  # if their second mounts add less than this part to their need
+STEADY = 0.95  # the least uptime of workers that have had no long outage in the last days
 FEW_READY = 8  # tasks beyond the running ones: a campaign with more lacks slots
 
 
@@ -61,7 +62,7 @@ class Turns:
         return bool(self._queues[library])
 
     def count_need(self, need: Need) -> None:
-        work = need.unread_bytes, len(need.stops) + len(need.owed) / 2
+        work = need.unread_bytes * need.slowdown, len(need.stops) + len(need.owed) / 2
         need_s = self._scale.need_s(*work)
         load_s = need_s - self._scale.need_s(0, self._room.shared_mounts(need))
         need.party.need_s, need.load_s = need.party.need_s + load_s - need.load_s, load_s
@@ -77,6 +78,9 @@ class Turns:
             return
         need.usual_slots = min(need.queue.slots, need.queue.max_running) or need.usual_slots
         scale, now, pace = self._scale, self._context.now, self.pace(need)
+        if need.queue.slots:
+            is_fast = math.inf > pace / max(need.uptime, 1 / 2) > scale.bytes_per_s * scale.drives
+            need.catches_up = is_fast and need.uptime < STEADY and not need.is_request
         wait_s = self._set_patience(need, pace)
         claim, quick = self._claim(need, pace), self.is_quick(need)
         has_enough = need.backlog_bytes and claim > (Claim.CUTS if quick else Claim.WAITS)
@@ -192,11 +196,16 @@ class Turns:
         is_sooner = 2 * need.patience_s + scale.hour_s < other.patience_s
         return self.outranks(need, other) or (is_cheap and is_sooner)
 
+    def defers(self, need: Need, other: Need) -> bool:
+        """Return whether the campaign's sweeps skip long stretches that only the other reads."""
+        is_sooner = 2 * need.patience_s + self._scale.hour_s < other.patience_s
+        return is_sooner and self.cut_part > OFTEN and not other.critical
+
     def goes_before(self, need: Need, other: Need) -> bool:
         if need.party.standing != other.party.standing:
             return need.party.standing < other.party.standing
         is_sooner = need.patience_s < other.patience_s and other.patience_s > self._scale.toll_s
-        return is_sooner and self.passes_over(need, other)
+        return is_sooner and (self.passes_over(need, other) or self.defers(need, other))
 
     def rest(self, need: Need, library: Library) -> None:
         """The campaign has no turn to take there, and is tried again ever less often."""
