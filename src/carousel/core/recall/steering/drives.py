@@ -297,7 +297,9 @@ class Drives:
                 mount.head = self._media.position(reads[-1].file, turn.cartridge) + reads[-1].size
                 continue
             if not owner.is_live or (file := self._reading.next_file(turn, mount.head)) is None:
-                return True
+                if goes_on := owner.is_live and turn.is_paused:
+                    orders.allowance = 0
+                return not goes_on
             if file in put_off and any(copy.file == failed for copy in visit.pending.values()):
                 turn.rows = None
                 return False

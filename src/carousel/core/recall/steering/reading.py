@@ -25,6 +25,7 @@ GAP = 8  # mounts: a sweep skips so long a stretch, if only longer campaigns rea
 HOLD = 16  # a mount is worth this many times its part of the drives' time, in time of the buffer
 MAX_CARRIED = 64  # campaigns whose tasks one sweep opens
 MAX_EARLY = 2**12  # files that one mount books in passing
+MAX_PASSED = 2**13  # rows that a sweep leaves out in one step, at about 20 microseconds each
 LOOKED_UP = 16, 512  # files whose readers a sweep looks up at a time: at first, and at most
 WINDOW = 64  # files that a sweep of linked tasks books ahead on serpentine tape, to order them
 PASSABLE = Cause.SHARER, Cause.LIBRARY  # a sweep leaves such a task out, and goes on
@@ -42,6 +43,7 @@ class Turn:
     party: Party | None = None  # that is charged for it
     is_quick: bool = False  # it counts among that party's quick drives
     blocked: bool = False  # it has stopped for lack of room
+    is_paused: bool = False  # or only so that the step is not long, and goes on in the next
     left_at: int | None = None  # where it began to leave files out for another's held tasks
     is_through: bool = False  # the sweep has reached the cartridge's end
     carries: dict[Need, bool] = field(default_factory=dict)  # whose tasks it opens
@@ -187,7 +189,11 @@ class Reading:
         turn.rows = turn.rows or self._lay_out(turn)
         starts, file_at, numbers, tasks = (column.data for column in turn.rows)
         debts, count, turn.blocked = self._books.debts[turn.cartridge], len(starts), False
+        last, turn.is_paused = turn.cursor + MAX_PASSED, False
         while (row := turn.cursor) < count:
+            if row >= last:
+                turn.blocked, turn.is_paused, turn.is_through = True, True, False
+                return None
             if row >= turn.looked_up:
                 turn.looked_up = row + LOOKED_UP[bool(turn.looked_up) and count > LOOKED_UP[1] * 4]
                 self._books.look_up(list(dict.fromkeys(file_at[row : turn.looked_up])))
