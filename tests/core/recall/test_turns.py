@@ -4,7 +4,6 @@ import pytest
 
 from carousel.core.catalog.records import TaskState
 from carousel.protocol.commands import SetGroup
-from tests.support.expected_failures import known
 from tests.support.scheduler import Site, each, tidy
 
 
@@ -61,7 +60,6 @@ def test_what_one_group_does_not_use_is_lent():
     assert len(site.reads) > 0.95 * 10 * 20 / 237 * site.now  # a visit of 20 files takes 237 s
 
 
-@known("each owner is light by its own need, so five of them take nine tenths for hours")
 def test_more_owners_gain_a_group_nothing():
     site = site_of_groups(a=None, b=None)
     site.submit("a", each(range(4_000)), group="a")

@@ -1,7 +1,7 @@
 """The parties' shares of the drives."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 
 from carousel.core.context import Context
 from carousel.core.recall.steering.needs import Party, Standing
@@ -18,6 +18,7 @@ class Shares:
         self._context, self._scale = context, scale
         self._parties: dict[tuple[object, ...], Party] = {}
         self._updated_at = context.now
+        self._pooled_s = defaultdict[str, float](float)  # by group: its needs of 1 to 3 hours
 
     def party_of(self, queue: TaskQueue) -> Party:
         if (key := queue.parties[1]) not in self._parties:
@@ -37,17 +38,22 @@ class Shares:
             party.share = max(listed.get(party.group, rest) / owners[party.group], LEAST_SHARE)
 
     def tick(self) -> None:
-        """A party's arrears grow while the others hold more drives than its share leaves them."""
+        """A party's arrears grow while the others hold more drives than its share leaves them.
+        Drives are kept for it only if the last day as a whole has given it less than its share.
+        """
         scale, parties = self._scale, self._parties
         elapsed_s = min(self._context.now - self._updated_at, scale.day_s)
         self._updated_at, most_s = self._context.now, HEAVY_HOURS * scale.hour_s
         busy = sum([party.drives for party in parties.values()])
+        self._pooled_s.clear()
+        for party in parties.values():
+            self._pooled_s[party.group] += party.need_s * (scale.hour_s <= party.need_s < most_s)
         for key, party in list(parties.items()):
             party.use += (party.drives / scale.drives - party.use) * elapsed_s / scale.day_s
             short = party.share - 1 + (busy - party.drives) / scale.drives
             arrears_s = max(0, min(party.arrears_s + short * elapsed_s, most_s))
             party.arrears_s = arrears_s if party.need_s > scale.hour_s / 3600 else 0
-            if party.arrears_s == most_s:
+            if party.arrears_s == most_s and party.use < party.share:
                 party.kept = max(1, int(party.share * scale.drives))
             elif party.arrears_s < most_s / 2:
                 party.kept = 0
@@ -59,9 +65,10 @@ class Shares:
     def update(self, party: Party) -> None:
         scale = self._scale
         use = (party.use + party.drives / scale.drives * scale.tick_s / scale.day_s) / party.share
+        pooled_s = self._pooled_s[party.group] * (party.need_s >= scale.hour_s)
         if party.drives < party.kept:
             party.standing = Standing.IN_ARREARS, use
-        elif party.need_s >= HEAVY_HOURS * scale.hour_s:
+        elif max(party.need_s, pooled_s) >= HEAVY_HOURS * scale.hour_s:
             party.standing = Standing.HEAVY, use
         else:
             party.standing = Standing.LIGHT, 0
