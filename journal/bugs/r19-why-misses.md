@@ -21,4 +21,4 @@ It was in the project's own records ([what-is-in-the-way](../what-is-in-the-way.
 On fresh sites, 5200 to 5207, 1 answer of 95 misses and 2 name nothing that helps. The old code was not run there. In the miss, a request had 40 tasks ready for 4 slots, and yet more slots gained nothing over the day, where a rival's suspension gained 177%.
 That site's test is expected to fail.
 
-With the steering, site 4105 also has one answer in 23 that names a full pool, though further workers there gain nothing. The cause was not traced.
+With the steering, site 4105 also had one answer in 23 that named a full pool, though further workers there gained nothing. The cause was not traced, and the answer went with later changes to the schedule.
