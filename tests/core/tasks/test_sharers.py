@@ -46,3 +46,19 @@ def test_sharing_the_inputs_of_an_urgent_campaign_gains_few_of_its_slots(monkeyp
 
     apart, together = starts(False), starts(True)
     assert apart[0] > 2 * apart[1] and together[0] > 0.8 * apart[0]
+
+
+def test_a_step_stops_searching_when_the_sharers_cannot_run(monkeypatch):
+    site, searches = site_with_large_files(monkeypatch, True, 1, 100), Counter()
+    search = sharers.Sharers._place_in
+    monkeypatch.setattr(
+        sharers.Sharers, "_place_in", lambda *all: searches.update([site.now]) or search(*all)
+    )
+    site.set_pool("grid", up=False)
+    for name, files in {"all": range(50), "other": range(50, 100), "paused": range(100)}.items():
+        site.submit(name, each(files))
+    site.tell("paused", "pause")
+    site.until(lambda: len(site.reads) == 100)
+    site.set_pool("grid", up=True)
+    site.finish("all", "other")
+    assert 0 < max(searches.values()) <= sharers.MOST_MISSES
