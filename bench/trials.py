@@ -30,6 +30,7 @@ from tests.trials.limits import LimitTrial
 from tests.trials.mirrors import with_mirrors
 from tests.trials.nemesis import FAULTS
 from tests.trials.production import ProductionTrial
+from tests.trials.reductions import ReductionTrial
 from tests.trials.sites import TRAITS
 from tests.trials.slow_plans import SlowPlanTrial
 from tests.trials.trial import Trial
@@ -48,6 +49,8 @@ def trial(args: argparse.Namespace, seed: int) -> Trial:
         kind = SlowPlanTrial
     if args.approvals:
         kind = ApprovalTrial
+    if args.reductions:
+        kind = ReductionTrial
     if args.limits:
         kind = LimitTrial
     if args.blame:
@@ -79,6 +82,7 @@ def main() -> int:
     parser.add_argument("--crowded-redos", action="store_true", help="and redos that lack room")
     parser.add_argument("--slow-plans", action="store_true", help="or plans that outlast tasks")
     parser.add_argument("--approvals", action="store_true", help="or a trial, amend and approve")
+    parser.add_argument("--reductions", action="store_true", help="or a step with `reduce = true`")
     parser.add_argument("--limits", action="store_true", help="of campaigns, leases and groups")
     parser.add_argument("--blame", action="store_true", help="bad hosts beside sound, busy ones")
     parser.add_argument("--skewed", action="store_true", help="give new leaders wrong clocks")

@@ -31,6 +31,7 @@ if TYPE_CHECKING:
 
 log = logging.getLogger(__name__)
 
+MAP_SUFFIX = ".map"  # after the name of a `map` with `reduce`: the campaign that reads tape
 PATIENCE_S = 5  # with a tripped breaker and no probe to wait for: then the function is at fault
 
 
@@ -44,6 +45,8 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
         raise BadInput(
             "a map's results must stay on the nodes: leave out `drop` and `intermediate`"
         )
+    if not ((combine := keys.pop("reduce", None)) is None or callable(combine)):
+        raise BadInput("`reduce` takes a function of two results, such as `operator.add`")
     inputs = {key: keys.pop(key) for key in INPUT_KEYS if key in keys}
     inputs |= keys.pop("inputs", {})
     _refuse_repeats(inputs)
@@ -53,19 +56,28 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
     env |= {**({} if keys.get("container") else {"PATH": path}), **keys.pop("env", {})}
     send, ignored = keys.pop("send", []), keys.pop("ignore_changes", [])
     send = [send] if isinstance(send, str | Path) else [*send]
-    packed = pack(function, send, [ignored] if isinstance(ignored, str) else [*ignored])
+    ignored = [ignored] if isinstance(ignored, str) else [*ignored]
+    keys = {"name": f"{label or 'map'}-{secrets.token_hex(4)}", "retries": 1, **keys, "env": env}
     with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
-        campaign = {
-            "name": f"{label or 'map'}-{secrets.token_hex(4)}",
-            "retries": 1,
-            "may_step_aside": True,  # so that a forgotten one holds nobody up
-            "inputs": inputs,
-            **keys,
-            "function": f"{Path(mapped_task.__file__).parent.name}:run",
-            "env": env,
-            "send": [*_parts(packed, Path(folder)), *send],
-        }
-        return client.submit(AsNamed(campaign)).name
+
+        def running(call: Callable[..., object], entry: str) -> dict[str, Any]:
+            parts = _parts(pack(call, send, ignored), Path(folder, entry))
+            package = Path(mapped_task.__file__).parent.name
+            return {"function": f"{package}:{entry}", "send": [*parts, *send]}
+
+        # It may step aside, so that a forgotten one holds nobody up.
+        campaign = {"may_step_aside": True, "inputs": inputs} | keys | running(function, "run")
+        if not combine:
+            return client.submit(AsNamed(campaign)).name
+        campaign["name"] = f"{keys['name']}{MAP_SUFFIX}"
+        campaign.pop("destination", None)
+        reading = {"outputs_of": campaign["name"], "files": [mapped_task.RESULT], "reduce": True}
+        reading["group_by"] = inputs.get("group_by", "all")
+        has_limit = not {"files_per_task", "bytes_per_task"}.isdisjoint(inputs)
+        if not (has_limit and reading["group_by"] == "dataset"):  # its tasks need not keep to one
+            inputs.pop("group_by", None)
+        step = keys | {"inputs": reading} | running(combine, "combine")
+        return client.submit_together([AsNamed(campaign), step])[-1].name
 
 
 def _refuse_repeats(inputs: dict[str, Any]) -> None:
@@ -92,6 +104,7 @@ def pack(function: Callable[..., object], send: list[Any], ignored: list[str]) -
 
 def _parts(packed: bytes, folder: Path) -> list[Path]:
     """Return all that a bare Python needs to call the function."""
+    folder.mkdir()
     (folder / mapped_task.FUNCTION).write_bytes(packed)
     for package in (Path(cloudpickle.__file__).parent, Path(mapped_task.__file__).parent):
         shutil.copytree(
@@ -116,12 +129,24 @@ class Mapped:
         """Wait, and return each task's result, in the order of the tasks."""
         return [result for _, result in self.items(partial, progress)]
 
+    def result(self, partial: bool = False, progress: bool = True) -> Any:
+        """Wait, and return the only result, as of a `map` with `reduce`."""
+        if len(results := self.results(partial, progress)) != 1:
+            raise BadInput(f"{self.name} has {len(results):,} results: call .results() or .items()")
+        return results[0]
+
     def items(self, partial: bool = False, progress: bool = True) -> Iterator[tuple[str, Any]]:
         """Wait, and yield each task's first file on tape with its result, one in memory at a time.
 
         Raises Incomplete if any task has no result, unless `partial` results will do. A result
         that exists and cannot be fetched always raises it.
         """
+        for stage in self._stages():
+            status = stage._wait(partial, progress)
+            if not (status.committed and status.ended):
+                raise stage._failure(status, self)
+            if status.ending != "complete" and not partial:
+                raise stage._failure(status)
         status = self._wait(partial, progress)
         if (status.ending != "complete" and not partial) or not status.committed:
             raise self._failure(status)
@@ -155,7 +180,15 @@ class Mapped:
             )
 
     def cancel(self) -> None:
-        self._client.command(ChangeCampaign(campaign=self.name, verb="cancel"))
+        for stage in [*self._stages()[:1], self]:
+            self._client.command(ChangeCampaign(campaign=stage.name, verb="cancel"))
+
+    def _stages(self) -> list["Mapped"]:
+        """Return in order the campaigns that come before this one, if it is a `reduce`."""
+        names, name = list[str](), self.name
+        while (name := self._client.campaign(name).reads or "").startswith(f"{self.name}."):
+            names.insert(0, name)
+        return [Mapped(self._client, name) for name in names]
 
     def _wait(self, partial: bool, progress: bool) -> CampaignStatus:
         """Wait as `Client.wait` does, and also while a probe may yet close a tripped breaker."""
@@ -184,15 +217,20 @@ class Mapped:
                     log.warning("Other tasks are being tried. %s", "".join(self._traceback()))
                 patience_s = PATIENCE_S
 
-    def _failure(self, status: CampaignStatus) -> Incomplete:
-        """Say what went wrong. If nothing works, cancel the campaign, to free its files."""
+    def _failure(self, status: CampaignStatus, reduction: "Mapped | None" = None) -> Incomplete:
+        """Say what went wrong. If nothing works, cancel the campaign, to free its files.
+
+        `reduction` is one that cannot end before this campaign does.
+        """
         tasks = count(status.tasks, "task")
         lines = [f"{self.name} has results for {status.committed:,} of {tasks}"]
-        if status.committed:
+        if status.committed and reduction:
+            lines.append(f"{status.why.message}. {reduction.name} waits for the other tasks")
+        elif status.committed:
             lines.append(f"{status.why.message}. `results(partial=True)` gives those")
         elif status.failures and not status.ended:
             with contextlib.suppress(Forbidden):
-                self.cancel()
+                (reduction or self).cancel()
                 lines[0] += ", and has been cancelled"
         else:
             lines.append(status.why.message)

@@ -21,6 +21,7 @@ from carousel.coordinator import (
     members,
     mixing,
     preparation,
+    reductions,
     steps,
     superseding,
     tables,
@@ -279,10 +280,16 @@ async def submit(
         return [Submitted(accepted=True, outcome=outcome) for outcome in repeats]
     version = (await leading.archive()).version
     answers, candidates = list[Submitted](), list[Candidate]()
+    new: dict[str, Candidate] = {}  # with the rounds of reductions, as is `every`
+    every: list[Candidate] = []
     for submission in submissions:
-        new = {each.record.spec.name: each for each in candidates}
         try:
-            answer, candidate = await _prepare(leading, submission, new, caller)
+            for spec in reductions.steps_for(leading.catalog, submission.spec, new):
+                its = msgspec.structs.replace(submission, spec=spec)
+                answer, candidate = await _prepare(leading, its, new, caller)
+                if candidate:
+                    new[spec.name] = candidate
+                    every.append(candidate)
         except (BadInput, Conflict, TooLarge) as error:
             if len(submissions) == 1:
                 raise
@@ -293,13 +300,17 @@ async def submit(
             return [answer if each is submission else other for each in submissions]
         answers.append(answer)
         candidates.append(candidate)
-    for submission, candidate in zip(submissions, candidates, strict=True):
-        if submission.first is not None:
-            await trials.choose(leading.catalog, candidate, submission.first, candidates)
-    await leading.leader.ask(leading.engine.submit_together, candidates)
+    firsts = {it.spec.name: it.first for it in submissions}
+    for candidate in every:
+        name = candidate.record.spec.name
+        if (first := firsts.get(name, firsts.get(name.rpartition(".")[0]))) is not None:
+            await trials.choose(leading.catalog, candidate, first, every)
+    await leading.leader.ask(leading.engine.submit_together, every)
     for answer, candidate in zip(answers, candidates, strict=True):
         news, record = answer.outcome.message, candidate.record
         answer.outcome = candidate.outcome
+        if rounds := reductions.members(leading.catalog, record.spec.name)[:-1]:
+            answer.outcome.message += f". Its rounds are {', '.join(it.name for it in rounds)}"
         if candidate.supplier:
             supplier = candidate.supplier[0].spec.name
             answer.outcome.message += f". The campaign {supplier} stages its shared files"
@@ -353,6 +364,10 @@ async def _plan_step(
 
 
 async def command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:
+    return await reductions.steer(leading, command, lambda one: _command(leading, one, caller))
+
+
+async def _command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:
     if isinstance(command, Amend | Redo):
         await _check_new_command(leading, command)
         await _check_new_label(leading, command)

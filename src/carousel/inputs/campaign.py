@@ -53,7 +53,8 @@ _FILE_READERS = {
     "dirac": listings.read_dirac,
 }
 _SOURCES = (*_FILE_READERS, "rucio_did", "tasks", "datasets", "files", "members", "outputs_of")
-_ONLY_WITH = {"columns": "tasks", "with_raw": "outputs_of", "optional_files": "outputs_of"}
+_ONLY_WITH = dict.fromkeys(("with_raw", "optional_files", "reduce"), "outputs_of")
+_ONLY_WITH["columns"] = "tasks"
 _NO_ROWS = pa.table({"name": pa.array([], pa.string())})
 ANY_FOLDER = "*/"
 # An earlier number is a date without its dashes, or a count of days.
@@ -79,6 +80,7 @@ class _Inputs(Strict, frozen=True, kw_only=True):
     bytes_per_task: BytesPerTask | None = None
     group_by: GroupBy | None = None
     with_raw: bool = False
+    reduce: bool = False
 
 
 INPUT_KEYS = _Inputs.__struct_fields__
@@ -118,6 +120,7 @@ def read_as_repeat(
             shared=_shared_by_all(document, inputs),
             group_by=inputs.group_by,
             with_raw=inputs.with_raw,
+            reduce=inputs.reduce,
         )
         spec = replace(spec, outputs_of=reading)
     return spec, chosen, _pattern_fault(document, inputs, spec.destination)

@@ -121,6 +121,12 @@ class Reading(Strict, frozen=True, kw_only=True):
     shared: Annotated[list[str], Meta(max_length=MAX_INPUTS_PER_TASK - 1)] = []  # files on tape
     group_by: GroupBy | None = None  # None: by dataset, and one file a task unless more are asked
     with_raw: bool = False  # a task first gets the files on tape that its outputs were made from
+    reduce: bool = False  # it is one of a chain that leaves one output: coordinator/reductions.py
+
+    @property
+    def is_round(self) -> bool:
+        """Whether its outputs are a reduction's partial results."""
+        return self.reduce and self.files_per_task is not None
 
 
 SUPPLIER_SUFFIX = ".shared"  # after a step's name: the campaign that stages its shared files

@@ -13,7 +13,7 @@ import msgspec
 
 from carousel import files, streams
 from carousel.errors import BadInput
-from carousel.protocol import attachments, counters, requirements
+from carousel.protocol import attachments, counters, patterns, requirements
 from carousel.protocol.template import Template, Values
 from carousel.protocol.worker import (
     MAX_EMPTY_FOLDERS_CHARACTERS,
@@ -161,6 +161,13 @@ def check_counters(rules: list[str], encoded: str, log_tail: str) -> None:
     """Raise NoResult if the counters break the campaign's `require`."""
     if broken := requirements.first_broken(rules, encoded):
         raise NoResult("failed", broken[0], f"{log_tail}\n{broken[1]}".lstrip("\n"))
+
+
+def check_partial(read: list[str], names: list[str], log_tail: str) -> None:
+    """Raise NoResult if a reduction's next round would pass over this output, and so lose it."""
+    if read and not any(map(patterns.matcher(read), names)):
+        advice = f"the next round reads only {', '.join(read)}: name the command's output so"
+        raise NoResult("failed", "no output to reduce", f"{log_tail}\n{advice}".lstrip("\n"))
 
 
 def remove_all(scratch: str, folders: list[str]) -> list[str]:

@@ -327,7 +327,9 @@ class Shepherd:
             output, tree = folder.take_output(
                 begin.folder, values, expected, answer.tail, self._lent
             )
-            sizes = [file.size for file in output.files if file.name not in expected.logs]
+            made = [file for file in output.files if file.name not in expected.logs]
+            folder.check_partial(payload.next_round_reads, [it.name for it in made], answer.tail)
+            sizes = [file.size for file in made]
             had_files |= writeback.wrote_more(answer.written_bytes, sizes)
             # A short task leaves this until its slot is free, unless the check would flush it all.
             if self._has_spoken or had_files or answer.removed_in:

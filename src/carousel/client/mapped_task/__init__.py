@@ -5,6 +5,7 @@ be able to import it, to say that the versions differ.
 """
 
 import contextlib
+import functools
 import inspect
 import io
 import os
@@ -24,7 +25,7 @@ from .reducers import cannot_be_imported
 from .stand_ins import USES
 from .writer import write
 
-__all__ = ["FUNCTION", "RESULT", "Reader", "pack", "run"]
+__all__ = ["FUNCTION", "RESULT", "Reader", "combine", "pack", "run"]
 
 FUNCTION, RESULT = "function.pickle", "result.pickle"
 PYTHON = f"{sys.version_info.major}.{sys.version_info.minor}"
@@ -41,13 +42,32 @@ def pack(function: Any, expect: Callable[[list[Any]], Any] = lambda _: ({}, [], 
 
 
 def run(task: Any) -> None:
-    """Call the function, and write its result. Using a stand-in fails the task, even if caught."""
+    """Call the function on the task's inputs, and write its result."""
+    _write_result(task, _call)
+
+
+def combine(task: Any) -> None:
+    """Fold the results that are the task's inputs with the function, and write the result."""
+    _write_result(task, _fold)
+
+
+def _fold(task: Any) -> Any:
+    def result_in(path: Path) -> Any:
+        with open(path, "rb") as file:
+            return Reader(file).load()
+
+    function = _load(task.sent, task.output / "stand-ins.txt")
+    return functools.reduce(function, map(result_in, task.inputs))
+
+
+def _write_result(task: Any, make: Callable[[Any], Any]) -> None:
+    """Using a stand-in fails the task, even if the error is caught."""
     host = sys.modules["__main__"]
     try:
         if task.sent not in _CHECKED:  # only once, since a call may change the modules
-            _check_modules(task)
+            _check_modules(task, make)
             _CHECKED.add(task.sent)
-        result = _call(task)
+        result = make(task)
         with open(task.output / RESULT, "wb") as file:
             write(result, file, is_result=True)
         USES.raise_first()
@@ -78,7 +98,7 @@ def _check_parameters(function: Any, inputs: int) -> None:
             )
 
 
-def _check_modules(task: Any) -> None:
+def _check_modules(task: Any, make: Callable[[Any], Any]) -> None:
     """End the process unless the sent modules have the values that the caller has.
 
     The caller may have tried the function, and so filled a cache. If a value differs, the task
@@ -88,7 +108,7 @@ def _check_modules(task: Any) -> None:
     if differing := fingerprints.differing(expected, str(task.sent)):
         print(f"carousel: calling the function twice, to set {', '.join(differing)}", flush=True)
         try:
-            _call_aside(task)
+            _call_aside(task, make)
         finally:
             if differing := fingerprints.differing(expected, str(task.sent)):
                 sys.exit(
@@ -100,13 +120,13 @@ def _check_modules(task: Any) -> None:
                 )
 
 
-def _call_aside(task: Any) -> None:
+def _call_aside(task: Any, make: Callable[[Any], Any]) -> None:
     """Call the function with a working folder, an output and counters that are thrown away."""
     kept = {name: os.environ.get(name, "") for name in ("CAROUSEL_OUTPUT", "CAROUSEL_COUNTERS")}
     with tempfile.TemporaryDirectory() as aside, contextlib.chdir(aside), _SETTINGS:
         os.environ.update(CAROUSEL_OUTPUT=aside, CAROUSEL_COUNTERS=os.devnull)
         try:
-            _call(task)
+            make(task)
         finally:
             os.environ.update(kept)
 
@@ -117,7 +137,7 @@ def _note_exit(output: Path, reason: str) -> None:
         file.write(reason.encode(errors="replace"))
 
 
-vars(run)["note_exit"] = _note_exit  # for worker/function_host.py
+vars(run)["note_exit"] = vars(combine)["note_exit"] = _note_exit  # for worker/function_host.py
 
 
 def _unpack(sent: Path) -> list[Any]:

@@ -279,6 +279,12 @@ GROUP_TOO_WIDE = Held(
     "cut into several tasks, whose partial results a further step can join",
     [_LIMIT_FILES],
 )
+TOO_FEW_ROUNDS = Held(
+    "held",
+    "{groups} still has more files than the {most:,} that one task can read. Submit this step "
+    "under a new name, with outputs_of = {parent:repr}, and then cancel it",
+    ["carousel cancel {name}"],
+)
 GROUP_LACKS_ROOM = Held(
     "held",
     "a group must be read whole, and the output area has no room for the rest of it beside the "

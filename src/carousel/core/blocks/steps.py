@@ -205,7 +205,8 @@ def _hold(look: Look, reader: Reader) -> Block | None:
         if former.oversized > 1:
             groups = f"each of {count(former.oversized, 'group')}, such as that of {example!r},"
         sure = (former.has_all or former.lacks_room) and reader.starved
-        return kinds.GROUP_TOO_WIDE(name, sure=sure, groups=groups, most=most)
+        kind = kinds.TOO_FEW_ROUNDS if reader.selection.reading.reduce else kinds.GROUP_TOO_WIDE
+        return kind(name, sure=sure, groups=groups, most=most, parent=parent.name)
     if former.may_cut or not former.lacks_room or not former.gathered:
         return None
     drops = parent.destination and parent.destination.drop

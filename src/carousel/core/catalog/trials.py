@@ -92,6 +92,11 @@ def production(root: Campaign) -> list[Campaign]:
     return [root] * (root.facts.phase != Phase.CANCELLED) + below
 
 
+def _ends_a_reduction(campaign: Campaign) -> bool:
+    """Such a step may need the bulk for its first task. Its rounds have tried its command."""
+    return bool((reading := campaign.spec.outputs_of) and reading.reduce and not reading.is_round)
+
+
 def shortcomings(head: Campaign) -> list[str]:
     """Say what speaks against approval, as far as the catalog can tell."""
     found = []
@@ -99,6 +104,6 @@ def shortcomings(head: Campaign) -> list[str]:
         states = root.versions.states(root.versions.keys(root, tried_rows(root)))
         if left := int(np.count_nonzero(states < TaskState.ABANDONED)):
             found.append(f"{root.name} has {count(left, 'task')} of the trial with no output")
-        elif TaskState.COMMITTED not in states:
+        elif TaskState.COMMITTED not in states and not _ends_a_reduction(root):
             found.append(f"{root.name} has committed no task")
     return found

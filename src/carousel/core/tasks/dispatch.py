@@ -530,6 +530,7 @@ def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float
 
 def _payload(queue: TaskQueue) -> Payload:
     campaign, spec = queue.campaign, queue.campaign.spec
+    reading = spec.outputs_of
     return Payload(
         campaign=queue.id,
         revision=campaign.revision,
@@ -549,4 +550,5 @@ def _payload(queue: TaskQueue) -> Payload:
         container=spec.container,
         has_temporary_codes=bool(spec.temporary_exit_codes),
         require=spec.require,
+        next_round_reads=reading.files if reading and reading.is_round else [],
     )
