@@ -31,3 +31,9 @@ If the margin is used up, the last step is held, and a further reduction of the 
 - The first live fault test drew its failures from `$RANDOM`. One run in nine timed out, because a task failed several times running and waited out its growing pause. The test now fails every sixth task once.
 
 The first three were found by reading, before any run. Keeping the rounds' outputs makes a redo of one input cost one task a round. Were they intermediate, it would cost the whole reduction.
+
+## Trials
+
+`bench/trials.py N --reductions` follows every file through the rounds, on random sites with faults. None of 116 seeds from 100 up failed.
+In 63 of them, with 1,749 outputs, the whole reduction ended with nothing given up, so that each output had to count exactly once. The others require at most once.
+The trial gives commands to single steps. That a command reaches all the steps is tested only on a live cluster, and with no failover in the middle of a command.
