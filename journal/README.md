@@ -260,3 +260,5 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [slow-receivers](slow-receivers.md) | Slow receivers hold the drives up |
 | [rolling-upgrade](rolling-upgrade.md) | Upgrading without a stop |
 | [short-steps](short-steps.md) | Short steps |
+| [downloads](downloads.md) | Downloads: the client is its request's only worker |
+| [reductions](reductions.md) | Reductions: a chain of ordinary steps |
