@@ -51,9 +51,7 @@ class Payload(Message):
     container: str = ""
     has_temporary_codes: bool = False
     require: list[str] = []
-    next_round_reads: list[
-        str
-    ] = []  # in a reduction: some output must match one of these
+    next_round_reads: list[str] = []  # in a reduction: some output must match one of these
 
     def sendable(self) -> "Payload":
         """An earlier release stored settings of any size, even more than a frame holds."""
