@@ -259,6 +259,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [trial-and-approval](trial-and-approval.md) | A trial, and approval |
 | [slow-receivers](slow-receivers.md) | Slow receivers hold the drives up |
 | [rolling-upgrade](rolling-upgrade.md) | Upgrading without a stop |
+| [members-of-bundles](members-of-bundles.md) | Naming a file inside a tar or zip, without growing the catalog |
 | [short-steps](short-steps.md) | Short steps |
 | [downloads](downloads.md) | Downloads: the client is its request's only worker |
 | [reductions](reductions.md) | Reductions: a chain of ordinary steps |
