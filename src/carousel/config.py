@@ -44,10 +44,10 @@ RETIRED_TAPE_KEYS = ("movers", "mover_hosts")  # a stored cluster.toml may have 
 
 
 class Listener(Strict, frozen=True, kw_only=True):
-    name: Name
-    host: Host = "127.0.0.1"
-    port: Port
-    listen: Host | None = None  # the address to bind, where it is not the one that others dial
+    name: Name  # the node's name
+    host: Host = "127.0.0.1"  # where the others reach it. After a change, run `carousel renew`
+    port: Port  # for all of the node's traffic
+    listen: Host | None = None  # the address to bind, if not `host`, as behind NAT
 
     @property
     def ports(self) -> tuple[int, ...]:
@@ -59,8 +59,8 @@ class Listener(Strict, frozen=True, kw_only=True):
 
 
 class CoordinatorConfig(Listener, frozen=True, kw_only=True):
-    etcd_client_port: Port
-    etcd_peer_port: Port
+    etcd_client_port: Port  # only the other coordinators need reach it
+    etcd_peer_port: Port  # likewise
 
     @property
     def ports(self) -> tuple[int, ...]:
@@ -68,17 +68,17 @@ class CoordinatorConfig(Listener, frozen=True, kw_only=True):
 
 
 class StorageConfig(Listener, frozen=True, kw_only=True):
-    buffer_bytes: Count  # the most it will ever stage; the cap is split in proportion to these
-    output_bytes: Count
-    rack: Name | None = None  # nodes that can be lost together share one; by default, its host
+    buffer_bytes: Count  # the most that it stages. The cap is split in proportion to these
+    output_bytes: Count  # the limit of its output area, which is outside the cap
+    rack: Name | None = None  # shared by nodes that can be lost together; by default, its host
 
 
 class WorkerConfig(Strict, frozen=True, kw_only=True):
     """A worker that `carousel up` starts. Pilots need no entry."""
 
-    name: Name
-    pool: Name
-    slots: Positive
+    name: Name  # what `status` calls it
+    pool: Name  # one of `pools`
+    slots: Positive  # tasks at a time
 
 
 class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
@@ -86,27 +86,25 @@ class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
     divided by `size_scale`.
     """
 
-    # Those of a `[library.NAME]`, of which one is on duty. By default it has one, of its own name.
+    # The tape services of a `[library.NAME]`. By default there is one, of the library's name.
     services: Annotated[list[Name], Meta(min_length=1)] | None = None
-    drives: Positive = 4
-    drive: DriveKind | None = None  # it fills in its figures, where keys have their defaults
-    drive_bytes_per_s: Seconds = 291_666_667
-    mount_s: Annotated[float, Meta(ge=0)] = 90
-    unmount_s: Annotated[float, Meta(ge=0)] = 20
-    locate_s: Annotated[float, Meta(ge=0)] = 3
-    locate_bytes_per_s: Seconds = 70e9
-    file_s: Wait = 0  # for each file that is read, beside its bytes
-    # It reads a cartridge's queue in an order of its own. `init` writes no None, so a table that is
-    # edited for a real site gets the gateway's default.
-    reorders: bool | None = None
-    wraps: Wraps | None = None  # of serpentine tape, whose costs replace the two above
-    cartridge_bytes: Positive | None = None  # what all those wraps hold, and so a tranche
-    # A cartridge is mounted once this much is queued for it, or a request is this old.
-    mount_bytes: Positive = 500 * 10**9
-    mount_files: Positive = 10_000
-    mount_age_s: Wait | None = None
-    time_scale: Seconds = 1
-    size_scale: Positive = 1
+    drives: Positive = 4  # at a real site, how many the site gives you
+    drive: DriveKind | None = None  # their kind, which fills in the keys that have their defaults
+    drive_bytes_per_s: Seconds = 291_666_667  # one drive's speed while it streams
+    mount_s: Annotated[float, Meta(ge=0)] = 90  # the time to fetch and load a cartridge
+    unmount_s: Annotated[float, Meta(ge=0)] = 20  # the time to unload it, after the rewind
+    locate_s: Annotated[float, Meta(ge=0)] = 3  # the fixed part of a seek on linear tape
+    locate_bytes_per_s: Seconds = 70e9  # the speed of such a seek
+    file_s: Wait = 0  # the time for each file, beside its bytes
+    # `init` writes no None, so a table that is edited for a real site gets the gateway's default.
+    reorders: bool | None = None  # the library orders a cartridge's reads itself
+    wraps: Wraps | None = None  # makes the tape serpentine, in place of the two `locate` keys
+    cartridge_bytes: Positive | None = None  # what a cartridge holds. It also sizes tranches
+    mount_bytes: Positive = 500 * 10**9  # a cartridge is mounted once this much is queued for it
+    mount_files: Positive = 10_000  # or once this many files are queued
+    mount_age_s: Wait | None = None  # or once a request is this old
+    time_scale: Seconds = 1  # tape runs this many times faster than the wall clock
+    size_scale: Positive = 1  # a real byte stands for this many. Set it before any ingest
 
     def __post_init__(self) -> None:
         for key, figure in DRIVE_KINDS[self.drive].items() if self.drive else ():
@@ -119,9 +117,9 @@ class TapeConfig(Strict, frozen=True, kw_only=True, tag_field="kind"):
 class LibraryConfig(TapeConfig, frozen=True, kw_only=True, tag="library"):
     """The simulated library."""
 
-    path: str = SHELF  # relative to the cluster's folder; in a `[library.NAME]`, tape-NAME
+    path: str = SHELF  # the cartridges' folder; in a `[library.NAME]`, tape-NAME
     others_mount_s: Wait = 0  # other users take each idle drive, for about this long at a time
-    server: list[Listener] | None = None  # they send its large files; default: the tape service
+    server: list[Listener] | None = None  # the servers that send large files, if not the service
     disk: Annotated[str, Meta(pattern="^/.")] | None = None  # recall to here, and use it as buffer
 
 
@@ -132,23 +130,23 @@ class GatewayConfig(TapeConfig, frozen=True, kw_only=True):
     """
 
     staged_bytes: Positive  # the most that we keep requested at the site and not yet released
-    mount_age_s: Wait | None = SITE_MOUNT_AGE_S
-    reorders: bool | None = True
-    request_files: Positive = 200
-    open_requests: Positive | None = None  # unfinished at the site; the default is the adapter's
-    poll_s: Seconds = 60  # at full scale
-    disk_lifetime_s: Positive = 14_400  # a copy waits minutes; a pin that we lost stays this long
+    mount_age_s: Wait | None = SITE_MOUNT_AGE_S  # the age at which a request forces a mount
+    reorders: bool | None = True  # the site orders a cartridge's reads itself
+    request_files: Positive = 200  # the most files in one stage request
+    open_requests: Positive | None = None  # the most unfinished requests; by default 50 at dCache
+    poll_s: Seconds = 60  # the least time between two polls for one cartridge
+    disk_lifetime_s: Positive = 14_400  # how long a pin lasts if it is never released
 
 
 class DoorConfig(GatewayConfig, frozen=True, kw_only=True):
     """A site whose staged files are fetched over HTTPS."""
 
-    url: str  # of the WebDAV host; a path in it goes before each file's name
+    url: str  # the WebDAV host. A path in it goes before each file's name
     token_file: str | None = None  # a bearer token, read again for each call
-    token_command: Words | None = None  # or one that prints it
-    token_hosts: list[str] = []  # patterns: where else a redirect may take the token
-    certificate_file: str | None = None  # PEM: an X.509 client certificate or proxy
-    key_file: str | None = None  # if the key is not in `certificate_file`
+    token_command: Words | None = None  # a command that prints a token
+    token_hosts: list[str] = []  # patterns of other hosts to which a redirect may take the token
+    certificate_file: str | None = None  # an X.509 client certificate or proxy, in PEM
+    key_file: str | None = None  # its key, if that is not in `certificate_file`
     authorities: str | None = None  # a PEM file or a hashed folder; default: the system's
 
 
@@ -163,17 +161,18 @@ class XrootdConfig(DoorConfig, frozen=True, kw_only=True, tag="xrootd"):
 
     server: str  # roots://host:port, on which files have the same paths as under `url`
     one_namespace: bool | None = None  # if `url` redirects, all its servers show the same files
-    data_servers: Annotated[int, Meta(ge=1)] | None = None  # or else: how many the site has
+    data_servers: Annotated[int, Meta(ge=1)] | None = None  # or else how many it has
 
 
 class S3Config(GatewayConfig, frozen=True, kw_only=True, tag="s3"):
     """An S3 store whose archived objects need `RestoreObject`."""
 
     url: str  # s3://BUCKET/PREFIX; the prefix goes before each file's name
-    endpoint: str
-    region: str | None = None
-    profile: str | None = None  # of the AWS settings on the tape service's machine
+    endpoint: str  # the store's address, with https
+    region: str | None = None  # by default, that of the AWS settings or of the store
+    profile: str | None = None  # a profile of the AWS settings on the tape service's machine
     authorities: str | None = None  # a PEM file
+    # "Bulk", "Standard" or "Expedited"; by default, the store chooses.
     restore_tier: Literal["Bulk", "Standard", "Expedited"] | None = None
 
 
@@ -184,10 +183,10 @@ class CommandsConfig(GatewayConfig, frozen=True, kw_only=True, tag="commands"):
     """
 
     root: Annotated[str, Meta(pattern="^/")]  # goes before each file's name, on every storage node
-    stage_command: Words | None = None
-    poll_command: Words | None = None
-    release_command: Words | None = None
-    cancel_command: Words | None = None
+    stage_command: Words | None = None  # recalls the files that are offline
+    poll_command: Words | None = None  # prints each file's state
+    release_command: Words | None = None  # frees the disk copies of files that have been read
+    cancel_command: Words | None = None  # stops recalls
     # Leave recalled files where they are, and have tasks read them there. That halves the CPU, and
     # needs no second disk. It is off since the site must then have room for the cap, and keep what
     # we recall. Turn it on if workers mount the root. See journal/site-buffer.md.
@@ -213,15 +212,15 @@ def _disk_of(tape: AnyTapeConfig) -> Path | None:
 class Endpoint(Strict, frozen=True, kw_only=True):
     """A grid server's folder under which campaigns may deliver, with credentials as for a door."""
 
-    url: Annotated[str, Meta(pattern=GRID_URL)]
-    groups: list[Annotated[str, Meta(min_length=1)]] = []  # that may use it; "*" is everyone
+    url: Annotated[str, Meta(pattern=GRID_URL)]  # a folder that exists
+    groups: list[Annotated[str, Meta(min_length=1)]] = []  # who may use it; "*" is everyone
     one_namespace: bool = False  # if it is a redirector, all its data servers show the same files
-    token_file: str | None = None
-    token_command: Words | None = None
-    token_hosts: list[str] = []
-    certificate_file: str | None = None
-    key_file: str | None = None
-    authorities: str | None = None
+    token_file: str | None = None  # a bearer token, which each storage node reads
+    token_command: Words | None = None  # a command that prints a token
+    token_hosts: list[str] = []  # patterns of other hosts to which a redirect may take the token
+    certificate_file: str | None = None  # an X.509 client certificate or proxy, in PEM
+    key_file: str | None = None  # its key, if that is not in `certificate_file`
+    authorities: str | None = None  # a PEM file or a hashed folder; default: the system's
 
     def admits(self, group: str) -> bool:
         return not {group, "*"}.isdisjoint(self.groups)
@@ -239,13 +238,14 @@ class Grant(Strict, frozen=True, kw_only=True):
 class Login(Strict, frozen=True, kw_only=True):
     """The site's OpenID Connect issuer. A person in none of `groups` cannot sign in."""
 
-    issuer: str
-    client_id: Annotated[str, Meta(min_length=1)]
-    groups: dict[str, Grant]  # by the name that the issuer gives a group
-    groups_claim: str = "groups"
-    name_claim: str = "preferred_username"
+    issuer: str  # its https address
+    client_id: Annotated[str, Meta(min_length=1)]  # the cluster's name at the issuer
+    groups: dict[str, Grant]  # a `role` and `group` for each of the issuer's groups
+    groups_claim: str = "groups"  # the claim of the ID token that lists a person's groups
+    name_claim: str = "preferred_username"  # the claim that names the person
+    # Asked for beside openid.
     scopes: list[str] = msgspec.field(default_factory=lambda: ["profile"])
-    lifetime_s: Annotated[float, Meta(gt=0, le=366 * 86_400)] = 86_400  # of a sign-in
+    lifetime_s: Annotated[float, Meta(gt=0, le=366 * 86_400)] = 86_400  # how long a sign-in lasts
     authorities: str | None = None  # a PEM file; default: the system's
 
     def __post_init__(self) -> None:
@@ -258,8 +258,8 @@ class Login(Strict, frozen=True, kw_only=True):
 class Timers(Strict, frozen=True, kw_only=True):
     """In wall seconds."""
 
-    leader_lease_s: Seconds = 2.6  # of silence before a takeover; a crash is noticed sooner
-    link_lease_s: Seconds = 15  # a silent connection is closed
+    leader_lease_s: Seconds = 2.6  # a silent leader is replaced after this
+    link_lease_s: Seconds = 15  # a silent connection is closed after this
     worker_grace_s: Seconds = 15  # from a lost connection until its attempts run elsewhere
     storage_grace_s: Seconds = 60  # from a lost connection until the node is written off
     # Divides the pauses between attempts and the like, where tasks are played faster than life.
@@ -267,13 +267,13 @@ class Timers(Strict, frozen=True, kw_only=True):
 
 
 class Cluster(Strict, frozen=True, kw_only=True):
-    format: int = FORMAT
+    format: int = FORMAT  # the version of this file
     id: str  # drawn by `init`, so that a node never joins the wrong cluster
-    name: Name | None = None  # for people: notices and the page have it
-    cap_bytes: Annotated[int, Meta(ge=1, le=2**62)]
-    pools: list[Name]
-    consensus: Literal["etcd", "local"]
-    tls: bool = False
+    name: Name | None = None  # what notices and the page call the cluster
+    cap_bytes: Annotated[int, Meta(ge=1, le=2**62)]  # the cap, until `carousel cap` changes it
+    pools: list[Name]  # the names that workers may join and campaigns may ask for
+    consensus: Literal["etcd", "local"]  # "etcd" for several coordinators, or "local" for one
+    tls: bool = False  # must be true if any node is off loopback
     # Large files go to and from these networks authenticated, but not encrypted, which saves a
     # third of their CPU. It is off since a listener could read them. Name the networks that only
     # the site can listen on, if CPU is short. See journal/open-data-channel.md.
@@ -283,7 +283,7 @@ class Cluster(Strict, frozen=True, kw_only=True):
     witnesses: list[Name] = []  # the storage nodes that keep the log's mark
     gone_witnesses: list[Name] | None = None  # former ones that a change does not wait for
     worker: list[WorkerConfig] = []
-    # One is on duty, and the others stand by.
+    # The names of the tape services. One is on duty, and the others stand by.
     tape_services: Annotated[list[Name], Meta(min_length=1)] = msgspec.field(
         default_factory=lambda: [TAPE]
     )

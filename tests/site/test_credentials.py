@@ -29,8 +29,11 @@ ANYONE = {*ROLES, "stranger"}
 READERS, OPERATORS, NODES = {"operator", "viewer"}, {"operator"}, {"node"}
 # The first pattern that matches a route says who may call it. A new route must be added here.
 COORDINATOR = {
-    r"GET /(static/.*)?": ANYONE,
-    r"GET /v1/link": {"worker", "node"},
+    r"GET /(static/.*|healthz|readyz|login|login/callback)?": ANYONE,
+    r"GET /v1/link": {"worker", "node", "operator"},  # an operator only for its own download
+    r"GET /v1/capacity": READERS | {"worker"},
+    r"GET /v1/(nodes|upgrade|session|campaigns/x/trial)": READERS,
+    r"POST /v1/nodes": NODES,
     r"GET /v1/sent/x": {"worker"},
     r"GET /v1/(member|member/history|history)": READERS | NODES,
     r"GET /(metrics|v1/(status|cartridges|story))": READERS,
@@ -40,12 +43,14 @@ COORDINATOR = {
     r"GET /through/v1/x": READERS,
     r"GET /v1/(uploads/x|consensus/backup)": OPERATORS,
     r"POST /v1/(uploads|inventory)": OPERATORS | NODES,  # a node only to scan
-    r"POST /v1/(sent|campaigns|plan|commands|audit)": OPERATORS,
+    r"POST /v1/(sent|campaigns|plan|commands|audit|members)": OPERATORS,
     r"POST /through/v1/x": OPERATORS,
-    r"OPTIONS /v1/(status|history|cartridges|campaigns/x/failures)": ANYONE,  # a preflight
+    # Preflights.
+    r"OPTIONS /v1/(status|history|cartridges|story|campaigns(/x(/failures)?)?)": ANYONE,
     r"(POST|PUT|GET) /v1/consensus/(standing|invite|reach|hold|echo|rival|epoch|blobs/x)": NODES,
 }
 STORAGE = {
+    r"GET /(healthz|readyz)": ANYONE,
     r"GET /v1/transfers": {"operator", "worker", "node"},
     r"POST /v1/(witness|credentials/warnings)": NODES,
 }

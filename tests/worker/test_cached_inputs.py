@@ -156,11 +156,11 @@ async def test_a_function_that_stays_up_gets_each_tasks_mount(bench, hot, tmp_pa
 
 
 def test_a_file_is_summed_once_and_again_when_that_is_due(tmp_path, monkeypatch):
-    clock, sums, adler32_of = [0.0], [], in_place.streams.adler32_of
+    clock, sums, new_sum = [0.0], [], in_place.streams.Adler32
 
-    def slow_sum(descriptor: int) -> int:
+    def slow_sum():
         clock[0] += 1
-        sums.append(adler32_of(descriptor))
+        sums.append(new_sum())
         return sums[-1]
 
     def links() -> bool:
@@ -171,7 +171,7 @@ def test_a_file_is_summed_once_and_again_when_that_is_due(tmp_path, monkeypatch)
         reader.check()
         return is_linked
 
-    monkeypatch.setattr(in_place.streams, "adler32_of", slow_sum)
+    monkeypatch.setattr(in_place.streams, "Adler32", slow_sum)
     monkeypatch.setattr(in_place, "time", type("Clock", (), {"monotonic": lambda: clock[0]}))
     (path := tmp_path / "cached").write_bytes(DARK)
     monkeypatch.setattr(in_place, "_stamp", lambda _: (len(DARK),))

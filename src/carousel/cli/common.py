@@ -47,7 +47,8 @@ STEER = "Steer"
 NODES = "Run one node"
 REPAIR = "Maintain"
 STUDY = "Forecast and test"
-PANELS = (START, CAMPAIGNS, SEE, STEER, STUDY, NODES, REPAIR)
+EVERYDAY = "Every day"
+PANELS = (EVERYDAY, CAMPAIGNS, SEE, STEER, STUDY, START, NODES, REPAIR)
 
 
 def option(metavar: str, text: str, default: str | bool = True) -> typer.models.OptionInfo:

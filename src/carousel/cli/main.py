@@ -13,6 +13,8 @@ from carousel import cli, release
 from carousel.cli import common, reasons
 from carousel.errors import BadInput, CarouselError
 
+EVERYDAY_COMMANDS = ("ls", "get", "submit", "status", "why", "wait", "failures", "outputs")
+
 
 def _show_version(wanted: bool) -> None:
     if wanted:
@@ -62,6 +64,9 @@ def build() -> typer.Typer:
         if hasattr(module, "register"):
             module.register(app)
     reasons.offer(app)
+    by_function = {getattr(it.callback, "__name__", ""): it for it in app.registered_commands}
+    for name in EVERYDAY_COMMANDS:
+        by_function[name].rich_help_panel = common.EVERYDAY
     app.registered_commands.sort(
         key=lambda command: common.PANELS.index(str(command.rich_help_panel))
     )
