@@ -75,4 +75,4 @@ def test_a_wait_for_witnesses_names_the_silent_ones(witnesses: tuple[str, ...]) 
     head = rules.Roster(["c1"], ["s1", "s2", "s3"]).stamp(Head(1, 1, 1, b"", ""))
     heard = dict.fromkeys(["s3", "s4", "s5"], BLANK)
     obstacle = rules.witnesses_obstacle(rules.Roster(["c1"], witnesses), head, heard)
-    assert obstacle and rules.awaited_nodes(obstacle) == {"s1", "s2"}
+    assert obstacle and set(obstacle.nodes) == {"s1", "s2"}

@@ -6,11 +6,12 @@ from contextlib import AsyncExitStack
 import aiohttp
 import msgspec
 import pytest
+from aiohttp.test_utils import make_mocked_request
 
 from carousel.client import AsyncClient
-from carousel.coordinator import calls
+from carousel.coordinator import access, calls
 from carousel.coordinator import node as coordinator
-from carousel.net import security
+from carousel.net import http, security
 from carousel.protocol import commands as c
 from tests.support.logs import needs_etcd, serve_witness
 from tests.support.requests import PAUSE, RESUME, head, post, small
@@ -144,19 +145,31 @@ async def test_calls_that_run_side_by_side_pass_each_other(tmp_path, monkeypatch
         assert b" 200 " in await arrive(rig, slower)
 
 
+def tasks(verb, name):
+    return c.ChangeTasks(campaign="reco", verb=verb, tasks=[name])
+
+
 @pytest.mark.parametrize(
     ("late", "later", "undoes"),
     [
-        ("amend reco priority=1", "amend reco priority=2", True),
-        ("limit drives=1", "limit drives=2", True),
-        ("drain s1", "undrain s1", True),
-        ("set hook pager url=x", "remove hook pager", True),
-        ("inventory add", "inventory retire", True),
-        ('defer reco tasks=["a"]', 'retry reco tasks=["a"]', True),
-        ('retry reco tasks=["a"]', 'retry reco tasks=["b"]', False),
-        ("submit one", "submit two", False),
-        ("pause reco", "pause reco", False),
+        (c.Amend(campaign="reco", priority=1), c.Amend(campaign="reco", priority=2), True),
+        (c.Limit(drives=1), c.Limit(drives=2), True),
+        (c.ChangeNode(node="s1", verb="drain"), c.ChangeNode(node="s1", verb="undrain"), True),
+        (c.SetHook(name="pager", url="https://example.org"), c.RemoveHook(name="pager"), True),
+        (("inventory add", "inventory"), ("inventory retire", "inventory"), True),
+        (tasks("defer", "a"), tasks("retry", "a"), True),
+        (tasks("retry", "a"), tasks("retry", "b"), False),
+        (("submit one", "one"), ("submit two", "two"), False),
+        (*[c.ChangeCampaign(campaign="reco", verb="pause")] * 2, False),
     ],
 )
 def test_only_changes_to_one_thing_can_undo_each_other(late, later, undoes):
-    assert calls._may_undo(late, later) == undoes
+    request = make_mocked_request("POST", "/")
+    request[http.IDENTITY] = security.Identity("operator")
+
+    def signed(change):
+        if isinstance(change, tuple):
+            return access.signature(request, *change)
+        return access.command_signature(request, change)
+
+    assert calls._may_undo(signed(late), signed(later)) == undoes

@@ -57,8 +57,9 @@ class _Down(Unavailable):
     """No coordinator is even listening."""
 
 
-class _NoLeader(Unavailable):
+class NoLeader(Unavailable):
     answering: Collection[str] = ()  # the URLs of those that say themselves that they do not lead
+    awaited_nodes: Collection[Collection[str]] = ()  # by each of those that waits for absent nodes
 
 
 def copies() -> Iterator[str]:
@@ -250,7 +251,7 @@ class Transport:
             except TooFast:  # which says nothing of who leads
                 await asyncio.sleep(SLOWING.last_s)
             except CarouselError as error:
-                stood_down = isinstance(error, _NoLeader) and url in error.answering
+                stood_down = isinstance(error, NoLeader) and url in error.answering
                 if stood_down or time.monotonic() - seen_at > self.patience_s:
                     return error
 
@@ -278,6 +279,8 @@ def _no_leader(
         else f"{name}: waits for {answer.detail or 'a leader'}"
         for name, answer in sorted(answers.items())
     ]
-    error = _NoLeader("no coordinator leads\n  " + "\n  ".join(lines))
-    error.answering = [urls[a.name] for a in answers.values() if isinstance(a, CoordinatorStatus)]
+    error = NoLeader("no coordinator leads\n  " + "\n  ".join(lines))
+    members = [answer for answer in answers.values() if isinstance(answer, CoordinatorStatus)]
+    error.answering = [urls[member.name] for member in members]
+    error.awaited_nodes = [member.awaited_nodes for member in members if member.awaited_nodes]
     return error

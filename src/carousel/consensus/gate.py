@@ -21,7 +21,7 @@ from carousel.consensus.calls import procedure
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS, Head
 from carousel.consensus.history import History
-from carousel.consensus.interface import ROUTES_PREFIX
+from carousel.consensus.interface import ROUTES_PREFIX, Obstacle, awaited_nodes
 from carousel.consensus.peers import (
     ANSWER_TIMEOUT_S,
     STANDING_PATH,
@@ -126,7 +126,7 @@ class Gate:
         return answers
 
     def wait_for(self, obstacle: str) -> None:
-        obstacle = "; ".join([obstacle, *self._objections])
+        obstacle = Obstacle("; ".join([obstacle, *self._objections]), awaited_nodes(obstacle))
         if obstacle != self.obstacle:
             log.info("waiting for %s", obstacle)
         self.obstacle = obstacle
@@ -153,7 +153,7 @@ class Gate:
             return await self._form(present)
         except Unavailable as error:
             if before or not now:
-                self.wait_for(str(error))
+                self.wait_for(error.args[0])  # `str` would drop an obstacle's nodes
         await asyncio.sleep(POLL_S)
         return None
 

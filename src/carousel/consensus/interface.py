@@ -1,6 +1,6 @@
 """What a coordinator needs from consensus, whether etcd or a local log provides it."""
 
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterable
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Protocol
@@ -9,6 +9,21 @@ import msgspec
 from aiohttp import web
 
 ANY_CAMPAIGN = -1
+
+
+class Obstacle(str):
+    """What a coordinator waits for, in words for an operator."""
+
+    nodes: tuple[str, ...]  # the absent nodes whose start would end the wait, if that is all
+
+    def __new__(cls, words: str, nodes: Iterable[str] = ()) -> "Obstacle":
+        obstacle = super().__new__(cls, words)
+        obstacle.nodes = tuple(nodes)
+        return obstacle
+
+
+def awaited_nodes(obstacle: str | None) -> tuple[str, ...]:
+    return obstacle.nodes if isinstance(obstacle, Obstacle) else ()
 
 
 class Entry(msgspec.Struct, array_like=True):

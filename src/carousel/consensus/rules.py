@@ -7,7 +7,6 @@ or witnesses only once so many of its own witnesses know of it that every later 
 names meets one.
 """
 
-import re
 from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -18,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from carousel.consensus.frames import Head
+from carousel.consensus.interface import Obstacle
 from carousel.consensus.witness import Handover, Testimony
 
 
@@ -174,8 +174,9 @@ def obstacle(
 
     The testimonies are those of the roster's witnesses, and of the `former_witnesses` of that log.
     """
-    absent = _names(name for name in roster.coordinators if name not in disks)
-    silent = _names(name for name in roster.witnesses if name not in testimonies)
+    away = [name for name in roster.coordinators if name not in disks]
+    silent = [name for name in roster.witnesses if name not in testimonies]
+    absent = _names(away)
     if len(disks) < roster.majority:
         return f"a majority of the coordinators ({absent} not at the gate)"
     best = disks[freshest(disks)]
@@ -193,21 +194,24 @@ def obstacle(
         return lack
     testimonies = {name: said for name, said in testimonies.items() if name in roster.witnesses}
     if best.head is None:
-        return _first_start(best, absent)
+        return _first_start(best, away)
     if not absent:
         return None
     if best.head.roster != roster.digest:
-        return f"{absent}: after a change of coordinators or witnesses, all must start together"
+        words = f"{absent}: after a change of coordinators or witnesses, all must start together"
+        return Obstacle(words, away)
     if any(said.restored > best.head.generation for said in testimonies.values()):
-        return (
+        return Obstacle(
             f"{absent}: the witnesses know of a restore that no log here has. Start the restored "
-            "coordinator. To drop the restore, start it on an empty disk"
+            "coordinator. To drop the restore, start it on an empty disk",
+            away,
         )
     if not vouch(roster, testimonies):
-        others = f", or for the witnesses {silent}" if silent else ""
-        return (
+        others = f", or for the witnesses {_names(silent)}" if silent else ""
+        return Obstacle(
             f"{absent}{others}: nothing else can show that the logs here are not old copies. "
-            "Start a coordinator whose disk is gone for good on an empty one, or replace it"
+            "Start a coordinator whose disk is gone for good on an empty one, or replace it",
+            away + silent,
         )
     return None
 
@@ -239,9 +243,10 @@ def witnesses_obstacle(
             )
     silent = [name for name in roster.witnesses if name not in testimonies]
     if len(roster.witnesses) - len(silent) < roster.answers_needed:
-        return (
+        return Obstacle(
             f"{roster.answers_needed} of the witnesses ({_names(silent)} not answering): start "
-            "them, or move any that are lost for good from `witnesses` to `gone_witnesses`"
+            "them, or move any that are lost for good from `witnesses` to `gone_witnesses`",
+            silent,
         )
     if head and (former := former_witnesses(roster, head)):
         old = Roster(roster.coordinators, former)
@@ -249,9 +254,10 @@ def witnesses_obstacle(
         needed = old.answers_needed if old.digest == head.roster else len(former)
         silent = [name for name in former if name not in testimonies and name not in roster.gone]
         if len(former) - len(silent) < needed:
-            return (
+            return Obstacle(
                 f"{needed} of the former witnesses to hear of the change ({_names(silent)} not "
-                "answering): start them, or name those that are lost in `gone_witnesses`"
+                "answering): start them, or name those that are lost in `gone_witnesses`",
+                silent,
             )
     return None
 
@@ -267,11 +273,12 @@ def lone_obstacle(
         *missed(roster, testimonies),
         *(missed(roster.of(head), testimonies) if head else ()),
     }
-    if awaited := _names(sorted(lacking - {*roster.gone})):
-        return (
-            f"the witnesses {awaited}: nothing else can show that the log here is not an old copy. "
-            "Start them, on empty disks if theirs are gone, or move any that are lost for good "
-            "from `witnesses` to `gone_witnesses`"
+    if awaited := sorted(lacking - {*roster.gone}):
+        return Obstacle(
+            f"the witnesses {_names(awaited)}: nothing else can show that the log here is not an "
+            "old copy. Start them, on empty disks if theirs are gone, or move any that are lost "
+            "for good from `witnesses` to `gone_witnesses`",
+            awaited,
         )
     return None
 
@@ -289,23 +296,17 @@ def vouch(roster: Roster, testimonies: Mapping[str, Testimony]) -> bool:
     return roster.outlasts(heard, restarted, sum(said.mark is None for said in heard.values()))
 
 
-def _first_start(best: Disk, absent: str) -> str | None:
+def _first_start(best: Disk, absent: list[str]) -> str | None:
     """A founder's marker proves nothing alone, since it may be on an old copy of a disk."""
     if absent:
-        return f"{absent}: no log is here, and a first start needs every coordinator"
+        words = f"{_names(absent)}: no log is here, and a first start needs every coordinator"
+        return Obstacle(words, absent)
     if not best.founder:
         return (
             "`carousel restore`: no coordinator has a log or a data folder made by `init`. At a "
             "first start, move what `bundle` put in data/NAME onto any disk that is mounted there"
         )
     return None
-
-
-def awaited_nodes(obstacle: str) -> set[str]:
-    """Returns the nodes that an obstacle begins with. Of other obstacles, it gives mere words."""
-    if silent := re.match(r"\d+ of the [\w ]+ \((.+?) not answering\)", obstacle):
-        return set(silent[1].split(", "))
-    return set(re.split(",? ", obstacle.partition(":")[0])) - {"or", "for", "the", "witnesses"}
 
 
 def _names(names: Iterable[str]) -> str:

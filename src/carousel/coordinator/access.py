@@ -233,7 +233,9 @@ def check_inventory(request: web.Request, change: InventoryRequest) -> None:
         raise Forbidden(f"{what} takes an operator's token: the node token may only scan")
 
 
-def signature(request: web.Request, what: str, campaign: str | None = None) -> Signature:
+def signature(
+    request: web.Request, what: str, subject: str, campaign: str | None = None
+) -> Signature:
     try:
         reason = unquote(request.headers.get(REASON_HEADER, ""), errors="strict")
         reason.encode()
@@ -245,7 +247,8 @@ def signature(request: web.Request, what: str, campaign: str | None = None) -> S
         what = what[: MAX_WHAT_CHARACTERS - 3] + "..."
     identity = request[http.IDENTITY]
     who = "node" if identity.role == "node" else identity.person
-    return Signature(who, what, reason, campaign, by_owner=identity.role != "operator")
+    by_owner = identity.role != "operator"
+    return Signature(who, what, reason, campaign, by_owner, subject=subject)
 
 
 def command_signature(request: web.Request, command: c.Command) -> Signature:
@@ -255,8 +258,9 @@ def command_signature(request: web.Request, command: c.Command) -> Signature:
     words = [str(fields.pop("verb", kind))]
     words += [str(fields.pop(key)) for key in _SUBJECTS if key in fields]
     stated = str(fields.pop("reason", ""))
-    words += _settings(fields)
-    signed = signature(request, " ".join(words), getattr(command, "campaign", None))
+    what = " ".join([*words, *_settings(fields)])
+    signed = signature(request, what, words[-1], getattr(command, "campaign", None))
+    signed.verb = words[0]
     signed.reason = signed.reason or stated[:MAX_REASON_CHARACTERS]
     signed.stops, signed.lifts = stops.changed_by(command)
     return signed

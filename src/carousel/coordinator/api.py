@@ -525,13 +525,14 @@ async def _upload(leading: LeaderContext, request: web.Request) -> object:
 async def _inventory(leading: LeaderContext, request: web.Request) -> object:
     change = await _body(request, InventoryRequest)
     access.check_inventory(request, change)
-    await calls.begin(leading, request, access.signature(request, f"inventory {change.verb}"))
+    signature = access.signature(request, f"inventory {change.verb}", "inventory")
+    await calls.begin(leading, request, signature)
     return await inventory.change(leading, change, Caller(request))
 
 
 async def _members(leading: LeaderContext, request: web.Request) -> object:
     upload = await _body(request, Upload)
-    await calls.begin(leading, request, access.signature(request, "inventory index"))
+    await calls.begin(leading, request, access.signature(request, "inventory index", "inventory"))
     return await members.add(leading, leading.uploads.path(upload.id))
 
 
@@ -548,7 +549,7 @@ async def _submit(leading: LeaderContext, request: web.Request) -> object:
             access.check_submission(request, leading.catalog, leading.site, each.spec)
 
     name = given[0].spec.name
-    calls.sign(leading, request, access.signature(request, f"submit {name}", name), check)
+    calls.sign(leading, request, access.signature(request, f"submit {name}", name, name), check)
     async with AsyncExitStack() as stack:
         for each in given:
             await stack.enter_async_context(sent.secured(leading.blobs, each.spec))

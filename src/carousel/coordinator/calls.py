@@ -16,7 +16,7 @@ from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import SIGNATURE
 from carousel.core.campaigns.signer import Signature
-from carousel.core.catalog.records import Phase
+from carousel.core.catalog.records import Phase, Signed
 from carousel.core.catalog.ties import head_of
 from carousel.errors import BadInput, Forbidden, Unavailable
 from carousel.net import http, security
@@ -135,7 +135,7 @@ def _refuse_if_overtaken(
     later = [x for x in recent if not x.continued]
     repeated = any(x.what == signature.what for x in later) and later[0].what != signature.what
     if age_s <= LATE_S and not repeated:  # it may only be one of several that run side by side
-        later = [x for x in later if _may_undo(signature.what, x.what)]
+        later = [x for x in later if _may_undo(signature, x)]
     if later:
         raise Unavailable(
             f"this request took {age_s:.1f} s to arrive, and `{later[0].what}` has overtaken it. "
@@ -143,18 +143,11 @@ def _refuse_if_overtaken(
         )
 
 
-def _may_undo(what: str, other: str) -> bool:
-    """Says whether the order of two changes can matter, by their words, as in `pause reco`."""
-    (verb, subject), (other_verb, other_subject) = _gist(what), _gist(other)
-    if what == other or (verb == other_verb and verb in _ON_SOME_TASKS):
+def _may_undo(change: Signature, other: Signed) -> bool:
+    """Return whether the order of two changes can matter."""
+    if change.what == other.what or (change.verb == other.verb and change.verb in _ON_SOME_TASKS):
         return False
-    return subject == other_subject
-
-
-def _gist(what: str) -> tuple[str, str]:
-    """Returns a change's verb, and the name of what it changes."""
-    words = [*takewhile(lambda word: "=" not in word, what.split())]
-    return words[0], words[0] if words[0] == "inventory" else words[-1]
+    return change.subject == other.subject
 
 
 def first_answer(leading: LeaderContext, kind: type[Answer]) -> Answer | None:

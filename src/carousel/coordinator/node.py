@@ -18,7 +18,7 @@ from aiohttp.typedefs import Handler
 
 from carousel import files
 from carousel.config import Site
-from carousel.consensus.interface import BACKUP_PATH, Lost, Term
+from carousel.consensus.interface import BACKUP_PATH, Lost, Term, awaited_nodes
 from carousel.consensus.open import open_log
 from carousel.coordinator import (
     api,
@@ -89,7 +89,8 @@ class Coordinator:
             name=self._name,
             role="waiting" if waiting else "leader" if self.leading else "follower",
             sequence=self._replica.sequence,
-            detail=waiting or "",
+            detail=str(waiting or ""),
+            awaited_nodes=awaited_nodes(waiting),
             handicap=self.log.handicap(),
             level=levels.LEVEL,
         )

@@ -304,6 +304,7 @@ class CoordinatorStatus(View, kw_only=True):
     detail: str = ""  # what a waiting one waits for
     handicap: str = ""  # why it would make a poor leader
     level: int = 0  # the highest of the catalog that its release reads
+    awaited_nodes: tuple[str, ...] = ()  # absent nodes whose start would end its wait
 
 
 class Status(View, kw_only=True):

@@ -1,7 +1,6 @@
 """Every node of a cluster as a process on this machine."""
 
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -14,8 +13,8 @@ from typing import Self
 
 from carousel import files
 from carousel.client import Client
+from carousel.client.transport import NoLeader
 from carousel.config import Site
-from carousel.consensus.rules import awaited_nodes
 from carousel.errors import CarouselError, Conflict, NotFound, Unavailable
 from carousel.net import http, ports, process
 from carousel.net.node_reports import RUN_FOLDER
@@ -105,7 +104,7 @@ class LocalCluster:
                     missing, kind = self._missing(status), Stragglers
                 except Unavailable as error:
                     missing, kind = str(error), Unavailable
-                    if self._awaits_only_stopped(missing):
+                    if isinstance(error, NoLeader) and self._awaits_only_stopped(error):
                         raise TooFew(missing) from None
                 if not missing:
                     return status
@@ -166,9 +165,9 @@ class LocalCluster:
         with suppress(FileNotFoundError):
             shutil.rmtree(self.site.data(*self._known([name])))
 
-    def _awaits_only_stopped(self, refusal: str) -> bool:
+    def _awaits_only_stopped(self, refusal: NoLeader) -> bool:
         stopped = {name for name in self.names if not self.pid(name)}
-        return any(awaited_nodes(it) <= stopped for it in re.findall("waits for (.+)", refusal))
+        return any(map(stopped.issuperset, refusal.awaited_nodes))
 
     def _known(self, names: Sequence[str]) -> list[str]:
         for name in names:

@@ -37,6 +37,8 @@ class Signature:
     answer: dict[str, Any] = field(default_factory=dict)  # its outcome's fields, once known
     stops: list[tuple[StopKind, str]] = field(default_factory=list)  # these two are as in `Signed`
     lifts: list[tuple[StopKind, str]] = field(default_factory=list)
+    verb: str = ""  # and so are these two
+    subject: str = ""
 
     def will_answer(self, outcome: Outcome) -> None:
         """Have this recorded with the change, for a later copy of the call. It overrides the same
@@ -96,7 +98,7 @@ class Signer:
         """Record one campaign of a request that may submit several."""
         if signature:
             signature.what, signature.campaign = f"submit {campaign}", campaign
-            signature.signed_at = None
+            signature.subject, signature.signed_at = campaign, None
             self._sign(signature)
 
     def _sign(self, signature: Signature | None) -> None:
@@ -109,5 +111,6 @@ class Signer:
             said = signature.what, signature.reason, signature.campaign
             who = signature.person or "operator"
             signed = r.Signed(now, who, *said, continued, signature.call, answer)
-            stops, lifts = signature.stops, signature.lifts
-            self._context.record(msgspec.structs.replace(signed, stops=stops, lifts=lifts))
+            signed.stops, signed.lifts = signature.stops, signature.lifts
+            signed.verb, signed.subject = signature.verb, signature.subject
+            self._context.record(signed)

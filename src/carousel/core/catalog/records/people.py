@@ -39,6 +39,8 @@ class Signed(Record):
     answer: bytes = b""  # for those copies: the fields of its outcome, in MessagePack
     stops: list[tuple[StopKind, str]] = []  # that it begins, each with its subject
     lifts: list[tuple[StopKind, str]] = []  # and that it ends
+    verb: str = ""  # such as pause
+    subject: str = ""  # the name of what it changes
 
 
 class CallRepeated(Record):
