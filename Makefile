@@ -4,8 +4,9 @@ VENV ?= .venv
 export PATH := $(abspath $(VENV))/bin:$(PATH)
 # An editable install has no bytecode, so under PYTHONDONTWRITEBYTECODE every process would compile the source.
 COMPILE = @$(VENV)/bin/python -m compileall -q -j0
+PYTEST = $(VENV)/bin/pytest --numprocesses=auto --maxprocesses=26 --dist=worksteal -rfEs
 
-.PHONY: demo install test open-bugs lint etcd
+.PHONY: demo install test slow-tests list-slow-tests open-bugs lint etcd
 
 demo: install
 	$(VENV)/bin/carousel demo
@@ -15,7 +16,16 @@ install: $(VENV)/installed etcd
 
 test: $(VENV)/installed-dev etcd
 	$(COMPILE) src checker tests/support
-	$(VENV)/bin/pytest --numprocesses=auto --maxprocesses=26 --dist=worksteal -rfEs -m "not open_bug" $(TESTS)
+	$(PYTEST) -m "not slow and not open_bug" $(TESTS)
+
+slow-tests: $(VENV)/installed-dev etcd
+	$(COMPILE) src checker tests/support
+	$(PYTEST) -m "slow and not open_bug" $(TESTS)
+
+# Runs all tests, and writes the list of the slow ones anew.
+list-slow-tests: $(VENV)/installed-dev etcd
+	$(PYTEST) -m "not open_bug" --durations=0 --durations-min=6 > $(VENV)/durations
+	awk '/^[0-9.]+s (setup|call) / {sub(/\[.*/, "", $$3); print $$3}' $(VENV)/durations | LC_ALL=C sort -u > tests/slow.txt
 
 # The known issues that take a real cluster to show. Each is expected to fail. These need root.
 open-bugs: $(VENV)/installed-dev etcd
