@@ -8,22 +8,19 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from carousel.core.buffer.copies import Buffer
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints, run_starts
 from carousel.core.recall.media import Media
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.needs import Need
 from carousel.core.recall.steering.orders import Orders
-from carousel.core.recall.steering.reading import Turn
+from carousel.core.recall.steering.reading import Reading, Rows, Turn
 from carousel.core.recall.steering.room import Room, Welcome
 from carousel.core.recall.visits import Visit
 from carousel.protocol.tape import Read
 
 LEAST_FILES = 4  # for fewer, the arrays cost more than they save
 PAUSE_ROWS = 64  # that are decided file by file after a try that found no batch
-
-_Table = tuple[Ints, Ints, Ints, Ints]  # see `Turn.rows`
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,10 +36,10 @@ class _Kind:
 
 class Batches:
     def __init__(
-        self, context: Context, parts: tuple[Buffer, Media], rules: tuple[Books, Room, Orders]
+        self, context: Context, media: Media, rules: tuple[Books, Room, Reading, Orders]
     ) -> None:
-        self._files = context.catalog.files
-        (self._buffer, self._media), (self._books, self._room, self._orders) = parts, rules
+        self._files, self._media = context.catalog.files, media
+        self._books, self._room, self._reading, self._orders = rules
 
     def order(self, turn: Turn, visit: Visit, reads: list[Read]) -> bool:
         """Add the sweep's next reads to `reads`, and return whether there were any."""
@@ -60,11 +57,8 @@ class Batches:
             turn.batch_from = turn.cursor + PAUSE_ROWS
         return len(reads) > count
 
-    def _next_rows(self, turn: Turn, table: _Table, visit: Visit) -> Ints:
-        """Return the row that would open each next file, up to any that needs a closer look.
-
-        The sweep moves on to the first, past the rows for which nothing would be read.
-        """
+    def _next_rows(self, turn: Turn, table: Rows, visit: Visit) -> Ints:
+        """Return the row that would open each next file, up to any that needs a closer look."""
         size, first = self._files.size, turn.cursor
         most_files, most_bytes = self._orders.wanted(visit)
         most_bytes = min(most_bytes, self._room.room_for(turn.owner) / 2)
@@ -73,14 +67,8 @@ class Batches:
         most_files = min(most_files, int(2 * most_bytes / (size.item(table[1][first]) + 1)))
         if most_files < 2 * LEAST_FILES:
             return np.zeros(0, np.int64)
-        end = first + most_files * (len(turn.campaigns) - 1)
-        while not len(rows := self._opening(turn, table, first, end)) and end < len(table[1]):
-            first, end = end, end + 4 * (end - first)
-        if not len(rows):
-            turn.start, turn.cursor = table[0].item(-1), len(table[1])
-            return rows
+        rows = self._reading.skip_ahead(turn, table, most_files * (len(turn.campaigns) - 1))
         rows = rows[run_starts(table[1][rows])][:most_files]
-        turn.start, turn.cursor = table[0].item(rows[0]), rows.item(0)
         files = table[1][rows]
         is_known = [bool(it and (it is turn.owner or it in turn.welcome)) for it in turn.campaigns]
         is_plain = np.array(is_known)[table[2][rows]]
@@ -91,22 +79,7 @@ class Batches:
             is_plain &= np.array([file not in owed for file in files.tolist()], np.bool_)
         return rows[: len(rows) if is_plain.all() else is_plain.argmin()]
 
-    def _opening(self, turn: Turn, table: _Table, first: int, end: int) -> Ints:
-        """Return those of these rows that are debts, or whose tasks the sweep would try to open."""
-        files, numbers, tasks = (column[first:end] for column in table[1:])
-        opens = np.zeros(len(files), np.bool_)
-        for number in np.flatnonzero(np.bincount(numbers)).tolist():
-            need, its = turn.campaigns[number], numbers == number
-            if need and need.is_live and (need is turn.owner or turn.welcome.get(need, True)):
-                opens[its] = need.queue.campaign.state[tasks[its]] == 0
-        opens &= ~self._buffer.counted[files]
-        if debts := self._books.debts.get(turn.cartridge):
-            opens |= np.isin(files, np.fromiter(debts, np.int32, len(debts)))
-        return first + np.flatnonzero(opens)
-
-    def _order(
-        self, turn: Turn, table: _Table, rows: Ints, visit: Visit, reads: list[Read]
-    ) -> None:
+    def _order(self, turn: Turn, table: Rows, rows: Ints, visit: Visit, reads: list[Read]) -> None:
         starts, files, numbers, tasks = (column[rows] for column in table)
         sets, owners = self._books.single_owners(files)
         if len(sets) < LEAST_FILES:

@@ -25,10 +25,13 @@ GAP = 8  # mounts: a sweep skips so long a stretch, if only longer campaigns rea
 HOLD = 16  # a mount is worth this many times its part of the drives' time, in time of the buffer
 MAX_CARRIED = 64  # campaigns whose tasks one sweep opens
 MAX_EARLY = 2**12  # files that one mount books in passing
-MAX_PASSED = 2**13  # rows that a sweep leaves out in one step, at about 20 microseconds each
+SKIP_AFTER = 32  # files that a sweep leaves out one by one, before it looks ahead with arrays
+MAX_PASSED = 2**13  # files that a sweep leaves out in one step, at about 20 microseconds each
 LOOKED_UP = 16, 512  # files whose readers a sweep looks up at a time: at first, and at most
 WINDOW = 64  # files that a sweep of linked tasks books ahead on serpentine tape, to order them
 PASSABLE = Cause.SHARER, Cause.LIBRARY  # a sweep leaves such a task out, and goes on
+
+Rows = tuple[Ints, Ints, Ints, Ints]  # of a sweep: positions, files, campaigns and tasks
 
 
 @dataclass(eq=False, slots=True)
@@ -50,7 +53,7 @@ class Turn:
     welcome: Welcome = field(default_factory=Welcome)
     skipped: set[int] = field(default_factory=set)  # debts that it may not order
     # The sweep's files from `start` on. The row of a debt has no campaign.
-    rows: tuple[Ints, Ints, Ints, Ints] | None = None  # positions, files, campaigns and tasks
+    rows: Rows | None = None
     campaigns: list[Need | None] = field(default_factory=list)
     cursor: int = 0
     looked_up: int = 0
@@ -138,7 +141,7 @@ class Reading:
             turn.carries[need] = known
         return known
 
-    def _lay_out(self, turn: Turn) -> tuple[Ints, Ints, Ints, Ints]:
+    def _lay_out(self, turn: Turn) -> Rows:
         books, cartridge = self._books, turn.cartridge
         callers = (it for it in books.callers[cartridge] if it is not turn.owner)
         carried = (it for it in islice(callers, MAX_CARRIED**2) if self.carries(turn, it))
@@ -189,9 +192,9 @@ class Reading:
         turn.rows = turn.rows or self._lay_out(turn)
         starts, file_at, numbers, tasks = (column.data for column in turn.rows)
         debts, count, turn.blocked = self._books.debts[turn.cartridge], len(starts), False
-        last, turn.is_paused = turn.cursor + MAX_PASSED, False
+        passed, turn.is_paused = 0, False
         while (row := turn.cursor) < count:
-            if row >= last:
+            if passed == MAX_PASSED:
                 turn.blocked, turn.is_paused, turn.is_through = True, True, False
                 return None
             if row >= turn.looked_up:
@@ -210,9 +213,38 @@ class Reading:
                 turn.blocked, turn.is_through = stopped.cause is Cause.ROOM, False
                 turn.owner.refusal = stopped
                 return None
-            turn.cursor = end
+            turn.cursor, passed = end, passed + 1
+            if passed % SKIP_AFTER == 0 and end < count:
+                self.skip_ahead(turn, turn.rows, SKIP_AFTER)
         turn.is_through = True
         return None
+
+    def skip_ahead(self, turn: Turn, table: Rows, least: int) -> Ints:
+        """Move the sweep on to the next row that is a debt, or whose task it would try to open.
+
+        Return the rows of that kind, from a stretch of at least so many rows.
+        """
+        first, end, count = turn.cursor, turn.cursor + least, len(table[0])
+        while not len(rows := self._opening(turn, table, first, end)) and end < count:
+            first, end = end, end + 4 * (end - first)
+        turn.cursor = rows.item(0) if len(rows) else count
+        turn.start = table[0].item(min(turn.cursor, count - 1))
+        return rows
+
+    def _opening(self, turn: Turn, table: Rows, first: int, end: int) -> Ints:
+        files, numbers, tasks = (column[first:end] for column in table[1:])
+        opens, counted = np.zeros(len(files), np.bool_), self._buffer.counted[files]
+        for number in np.flatnonzero(np.bincount(numbers)).tolist():
+            need, its = turn.campaigns[number], numbers == number
+            if not (need and need.is_live and (need is turn.owner or turn.welcome.get(need, True))):
+                continue
+            if need.linked:
+                opens[its] = need.marks[tasks[its]] == WAITING
+            else:
+                opens[its] = (need.queue.campaign.state[tasks[its]] | counted[its]) == 0
+        if debts := self._books.debts.get(turn.cartridge):
+            opens |= np.isin(files, np.fromiter(debts, np.int32, len(debts)))
+        return first + np.flatnonzero(opens)
 
     def _open_at(
         self, turn: Turn, file: int, numbers: memoryview, tasks: memoryview
