@@ -2,10 +2,12 @@
 
 import math
 from collections import Counter
+from itertools import count
 
 import pytest
 
 from carousel.core.recall.steering import batches
+from carousel.core.recall.steering.reading import Reading
 from carousel.core.recall.steering.room import Room
 from carousel.protocol.storage import Copy, Staged
 from tests.support.scheduler import FILE_BYTES, Site, each, groups, tidy
@@ -57,3 +59,22 @@ def test_a_sweep_passes_files_that_have_turned_up_while_a_debt_is_open():
     node.send(Staged([node.staged[number + 1] for number in range(len(unordered))]))
     site.finish()
     assert unordered and not site.reads.keys() & unordered
+
+
+def test_a_sweep_that_has_only_debts_left_ends(monkeypatch):
+    site = Site(tidy(FILES, PER_CARTRIDGE), (1_000,), drives=1, pools={"grid": (1, 9)})
+    site.submit("reco", each(range(60)), seconds=100)
+    site.until(lambda: site.engine.scheduler.steering.books.is_booked(59))
+    steering, looks, opening = site.engine.scheduler.steering, count(), Reading._opening
+    for file in range(300, 310):
+        steering.room.pin(file, steering.books.needs[0], 0)
+    steering.books.news[0] += 1
+
+    def bounded(*arguments):
+        assert next(looks) < FILES
+        return opening(*arguments)
+
+    monkeypatch.setattr(Reading, "_opening", bounded)
+    monkeypatch.setattr(batches, "LEAST_FILES", 1)
+    site.finish()
+    assert next(looks) and set(site.reads.values()) == {1}

@@ -224,7 +224,7 @@ class Reading:
 
         Return the rows of that kind, from a stretch of at least so many rows.
         """
-        first, end, count = turn.cursor, turn.cursor + least, len(table[0])
+        first, end, count = turn.cursor, turn.cursor + max(least, 1), len(table[0])
         while not len(rows := self._opening(turn, table, first, end)) and end < count:
             first, end = end, end + 4 * (end - first)
         turn.cursor = rows.item(0) if len(rows) else count
