@@ -38,7 +38,27 @@ This is the first 0.8 days of `workloads.py helix --cartridges 300`, which has H
 
 `bench/schedule.py` now uses the allocator that `carousel simulate` uses. That gained 13% in a like pair of runs.
 
-**Helix in full now ends after 67.42 days, in 32 CPU-minutes.** That was at a load of 50 on 32 cores, with the trace written. Its longest step took 0.2 s. **The aim of well under 25 minutes is missed.**
+**Helix in full now ends after 67.42 days with no violation, in 32 CPU-minutes.** That was at a load of 50 on 32 cores, with the trace written. Its longest step took 0.2 s. **The aim of well under 25 minutes is missed.**
+
+## At 20,000 commits a second
+
+`bench/leader_cost.py` showed what the simulator had not: a commit cost the leader 1.67 times what it does in 0.5.0. There, tape is 20,000 times as fast, so the slots are short and most sweeps leave a backed-up campaign out.
+
+| Change | Its gain |
+| --- | --- |
+| A step stops searching for sharers after four misses in a row. Tasks that arrive in a flood are queued by campaign, so the search went through 64 tasks and found nothing | Dispatch fell from 48 to 16 µs a commit, under the profiler |
+| A batch skips the rows that the sweep would leave out, with arrays | The step fell from 61 to 50 µs, under the profiler. With the first change, the whole is 1.33 times 0.5.0's |
+| Any sweep does so after 32 such files | Not measured by itself |
+
+These are CPU times on a quiet 32-core EPYC VM, with the two releases in turn, and a fresh seed. The simulations have 400,000 files on 120 cartridges. A third run of the new code had other work beside it, and was cut off with no figures.
+
+| | 0.5.0 | Now |
+| --- | --- | --- |
+| The leader's µs for a commit | 28.5, 33.0, 30.0 | 41.2, 34.0 |
+| `helix`, s | 29, 34, 33 | 47, 46 |
+| `joined`, s | 28, 29, 27 | **65, 66** |
+
+So short a `helix` is dearer than the whole, since its last hours weigh more. The steering then cuts sweeps short to level the cartridges, and orders their reads again. A twentieth of Helix takes 664 mounts, and 318 in 0.5.0.
 
 ## What stands in the way
 
@@ -64,3 +84,5 @@ The profile is flat: no function has over 5% of it.
 ## Mistakes
 
 The first version crashed when a batch found no file while a debt was open, since an empty list becomes an array of floats. The trials' buffers are too small for batches, so they could not find that. A simulation of `scattered` did.
+
+The search past unwanted rows first began with a stretch of no rows if a cartridge had only debts, and then never ended. That was found by reading. Both bugs now have tests.

@@ -110,6 +110,23 @@ A file took 7 s to read and 18 s to arrive, so a drive needs about 4. That buffe
 The two failed attempts found their input gone, at about 105 s, before any kill. The cause was not found.
 After the failover, `status` showed each drive at half of its rate: it divides what the new leader has seen by the time since the mount.
 
+## Helix in full, with the new scheduler
+
+This is the first table's scenario, with the steering as it was when [batches](sweeps-in-batches.md) came. The referee found no violation.
+
+| Helix in full, simulated | first table | now |
+| --- | --- | --- |
+| took; the limit, days | 67.51; 66.74 | 67.42; 66.74 |
+| took / limit | 1.01 | **1.01** |
+| mounts, for 6,000 cartridges | | 6,505 |
+| reads for each file | 1.005 | 1.0045 |
+| slots in use | 81% | 81% |
+| the buffer | 8% in the mean | 9% at its peak |
+| the simulation's CPU time, minutes | 25 | 32, on a machine with more work than cores |
+| the leader's longest step, after the start | | 0.2 s |
+
+The drives read at 98.5% of their rate over the whole run, so the schedule has little left to gain.
+
 ## The questions that needed separate machines
 
 One machine cannot carry 7 GB/s through three hops, and has no slow node, slow link or long tail.
