@@ -58,7 +58,7 @@ The middle column was the wrong guess that the largest shares of the profile mad
 
 - **A failover beside the crowd misses its 5 s.** The election takes 0.3 s. The new leader then makes 10,000 queues, indexes and weighs them, and lists a million ready tasks, which was about 10 CPU-seconds on the busy machine.
   The new request needs a dozen steps among that work, and then a slot behind tasks of 1 s. Followers that kept those structures would remove the work. That was not built.
-- **The p99 of `submit` in a rush is 0.2 s, and not 0.1.** The leader's loop was half idle, and the eight clients were threads of one process. It was not traced further.
+- **The p99 of `submit` in a rush is 0.2 s, and not 0.1.** The leader held the interpreter for two thirds of the time, and the eight clients were threads of one process. It was not traced further.
 - A pass over 10,000 campaigns takes 20 to 100 ms, mostly in waiting for memory. Rounds, ticks, line-ups and the count of room each make such passes, and several can fall into one step. Columns by campaign would end that.
 - The hourly search for cycles goes through all objects at once. By the figure above it takes over a second beside such a crowd.
 - While a storage node is away, each submission and each round goes through that node's files, to say who waits for the node. That took 0.3 s.
