@@ -1,6 +1,7 @@
-"""Members of bundles, from a folder to committed outputs: python -m bench.members [BUNDLES]
+"""Members of bundles, from a folder to committed outputs: python -m bench.members [BUNDLES [CAP]]
 
 Each bundle has 1,000 members of 0.5 MB. A function reads 32 members a task, on all cores.
+To save memory, the bundles are hard links to eight files. Each is still staged by itself.
 """
 
 import io
@@ -15,7 +16,7 @@ from pathlib import Path
 from carousel.client import Client
 from tests.support.clusters import Shell
 
-MEMBERS, MEMBER_BYTES, PER_TASK = 1_000, 500_000, 32
+MEMBERS, MEMBER_BYTES, PER_TASK, DISTINCT = 1_000, 500_000, 32, 8
 
 
 def write_bundle(path: Path) -> int:
@@ -29,11 +30,14 @@ def write_bundle(path: Path) -> int:
     return total
 
 
-def main(folder: Path, bundles: int) -> None:
+def main(folder: Path, bundles: int, cap: str) -> None:
     (folder / "raw").mkdir()
-    total = sum(write_bundle(folder / f"raw/{number}.tar") for number in range(bundles))
+    sums = [write_bundle(folder / f"{number}.tar") for number in range(DISTINCT)]
+    for number in range(bundles):
+        os.link(folder / f"{number % DISTINCT}.tar", folder / f"raw/{number}.tar")
+    total = sum(sums[number % DISTINCT] for number in range(bundles))
     carousel = Shell(folder)
-    carousel.init("--archive", "raw", "--cap", "9GB", "--tls", "--slots", os.cpu_count())
+    carousel.init("--archive", "raw", "--cap", cap, "--tls", "--slots", os.cpu_count())
     with carousel.cluster(), Client(carousel.site) as client:
         carousel("inventory", "scan", "raw")
         began = time.monotonic()
@@ -54,4 +58,4 @@ def main(folder: Path, bundles: int) -> None:
 
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
-        main(Path(name), int(sys.argv[1]) if sys.argv[1:] else 60)
+        main(Path(name), int(sys.argv[1]) if sys.argv[1:] else 120, (sys.argv[2:] or ["9GB"])[0])
