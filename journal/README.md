@@ -263,3 +263,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [short-steps](short-steps.md) | Short steps |
 | [downloads](downloads.md) | Downloads: the client is its request's only worker |
 | [reductions](reductions.md) | Reductions: a chain of ordinary steps |
+| [redo-through-deaths](redo-through-deaths.md) | A redo, through a death at each write |
