@@ -7,6 +7,7 @@ import subprocess
 from functools import partial
 from pathlib import Path
 from signal import Signals
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -196,6 +197,25 @@ def test_a_reader_and_the_viewer_may_list_but_not_get(carousel, tmp_path):
             asyncio.run(read_a_staged_file("bob", size))
         with pytest.raises(NotFound):
             asyncio.run(read_a_staged_file("ann", size))
+
+
+def test_a_file_that_cannot_be_read_is_named_and_stops_no_other(carousel, tmp_path):
+    (lost := carousel.folder / "raw/big/199.dat").unlink()
+    said = carousel("get", "/big/19*", "--to", tmp_path, "-c", "ann", status=7)
+    lost.write_bytes(FILES["/big/199.dat"])
+    assert "/big/199.dat could not be recalled" in said and len(tree(tmp_path)) == 9
+    assert latest(carousel).state == "cancelled"
+
+
+async def test_the_expected_wait_follows_a_client_that_is_slower_than_the_forecast(tmp_path):
+    download = downloads.Download(Mock(), tmp_path)
+    result = download._result
+    result.bytes, result.request = 1_000, Mock(forecast_at=130)
+    assert download._left_s(100) == 30
+    result.done, result.done_bytes = 1, 100
+    assert download._left_s(110) == 20
+    result.done, result.done_bytes = 2, 200
+    assert download._left_s(120) == 80
 
 
 @pytest.mark.parametrize("name", ["../../x", "/a/../../x", "//x", "a/./\n", "..", "/"])

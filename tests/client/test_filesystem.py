@@ -3,6 +3,7 @@
 import hashlib
 import os
 import pickle
+import random
 import subprocess
 import sys
 import sysconfig
@@ -15,6 +16,7 @@ from scipy.io import netcdf_file
 from carousel.client import Client
 from carousel.client.filesystem import CarouselFileSystem
 from carousel.errors import Unavailable
+from carousel.protocol.commands import Limit
 from carousel.protocol.status import CampaignQuery
 from tests.support.batch_systems import installed, until
 from tests.support.clusters import Shell
@@ -135,6 +137,31 @@ def test_files_that_are_named_together_are_one_request(carousel, tmp_path):
     paths = fsspec.open_local("carousel:///raw/nc/tas_03*")
     assert Path(paths[9]).read_bytes() == raw(carousel, 39)
     assert carousel.requests() == [3, 2, 4, 2, 10, 10]
+
+
+def test_shuffled_names_are_read_once_each_and_several_to_a_mount(carousel):
+    """The buffer holds one of ten cartridges, so any campaign takes about 27 mounts here. In the
+    order of the names, six files in ten would find their cartridge in none of the four drives.
+    """
+    names = [f"/raw/nc/tas_{day:03d}.nc" for day in random.Random(1).sample(range(DAYS), DAYS)]
+    fs, before = fsspec.filesystem("carousel"), carousel.operator.status().tape
+    fs.order(names)
+    assert all(fs.cat_file(name, 0, 3) == b"CDF" for name in names)
+    after = carousel.operator.status().tape
+    assert after.read_files - before.read_files == DAYS
+    assert after.mounts - before.mounts < 0.4 * DAYS
+
+
+def test_a_get_shares_its_reads_with_a_campaign(carousel, tmp_path):
+    operator, fs = carousel.operator, fsspec.filesystem("carousel")
+    operator.command(Limit(drives=0))
+    before, inputs = operator.status().tape.read_files, {"files": "/raw/nc/tas_04[0-3].nc"}
+    operator.submit({"name": "other", "script": "wc {input} > {output}/n", "inputs": inputs})
+    fs.order(inputs["files"])
+    until(lambda: carousel.requests() == [4, 4])
+    operator.command(Limit(lift=True))
+    assert len(fs.cat(inputs["files"])) == operator.wait(["other"])[0].committed == 4
+    assert operator.status().tape.read_files - before == 4
 
 
 def test_xarray_opens_ten_buffers_as_one_request_through_a_failover(carousel, tmp_path):

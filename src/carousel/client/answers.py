@@ -69,6 +69,7 @@ class Downloaded(msgspec.Struct, kw_only=True):
     problems: list[str] = []  # of the first few that failed
     requests: list[str] = []  # the campaigns that it has submitted: one, unless it was cut off
     request: CampaignStatus | None = None  # the latest news of the last
+    left_s: float | None = None  # the expected wait, if one is known
 
 
 def ending(campaign: CampaignStatus) -> Ending | None:

@@ -76,6 +76,7 @@ class Download:
         self._lanes = asyncio.Semaphore(LARGE_AT_ONCE)
         self._over = asyncio.Event()  # no file is wanted, or there is a fault
         self._fault: Exception | None = None
+        self._first_seen: tuple[float, int] | None = None  # when files had come, and their bytes
 
     def path_of(self, name: str) -> str:
         return local_path(self._folder, name)
@@ -150,6 +151,7 @@ class Download:
 
         def tell(news: list[CampaignStatus] | Unavailable) -> None:
             result.request = None if isinstance(news, Unavailable) else news[0]
+            result.left_s = self._left_s(time.time())
             watch(result)
 
         async def until_stuck() -> None:
@@ -176,6 +178,20 @@ class Download:
             with contextlib.suppress(CarouselError, TimeoutError):
                 async with asyncio.timeout(CANCEL_S):
                     await client.command(ChangeCampaign(campaign=name, verb="cancel"))
+
+    def _left_s(self, now: float) -> float | None:
+        """Return the longer of the cluster's forecast and the wait at the pace since the first
+        file came. The forecast knows the queue for the drives, but not this client's speed.
+        """
+        result, waits = self._result, list[float]()
+        if result.request and result.request.forecast_at:
+            waits.append(result.request.forecast_at - now)
+        if not self._first_seen and result.done > result.already_there:
+            self._first_seen = now, result.done_bytes
+        elif self._first_seen and (came_bytes := result.done_bytes - self._first_seen[1]):
+            left_bytes = result.bytes - result.done_bytes
+            waits.append((now - self._first_seen[0]) * left_bytes / came_bytes)
+        return max(*waits, 1) if waits else None
 
     async def _explain(self, request: str) -> None:
         """Fail the files that the request has not brought, unless a new request would."""
@@ -282,8 +298,8 @@ def progress_line(so_far: Downloaded) -> str:
     """Return the summary, with the expected wait or the reason why none is known."""
     if not (request := so_far.request):
         wait = "waiting for the cluster"
-    elif request.forecast_at:
-        wait = f"about {units.duration(max(request.forecast_at - time.time(), 1))} left"
+    elif so_far.left_s:
+        wait = f"about {units.duration(so_far.left_s)} left"
     else:
         wait = request.no_forecast or request.why.message
     return f"{summary(so_far)}, {wait}"
