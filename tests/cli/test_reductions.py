@@ -5,13 +5,15 @@ import random
 from collections import Counter
 from contextlib import suppress
 from pathlib import Path
+from threading import Timer
 
 import pytest
 
 from carousel.client import Client
 from carousel.coordinator.reductions import rounds_for
 from carousel.errors import BadInput, Incomplete
-from carousel.protocol.commands import Amend
+from carousel.protocol.commands import Amend, Redo
+from carousel.protocol.shell import SCRIPT
 from carousel.protocol.status import CampaignQuery
 from tests.support.batch_systems import until
 from tests.support.clusters import Shell
@@ -198,3 +200,25 @@ def test_map_reduces_on_the_workers(carousel):
     with pytest.raises(Incomplete, match="ZeroDivisionError"):
         carousel.client.map(read, files="/run0/*", reduce=lambda a, b: 1 / 0).result()
     assert carousel.client.campaigns(CampaignQuery(search="read-*", state="unfinished")) == []
+
+
+@pytest.mark.parametrize("delay_s", [0.05, 0.2])
+def test_a_redo_that_loses_its_leader_still_reaches_every_round(carousel, delay_s):
+    client, name = carousel.client, f"cut{delay_s}"
+    client.submit(step(name, script="cat {inputs} | sed 1d > {output}/numbers"))
+    client.wait([name])
+    leader = next(it.name for it in client.status().coordinators if it.role == "leader")
+    (killer := Timer(delay_s, carousel.local.kill, [leader])).start()
+    client.command(Redo(campaign=name, name=f"{name}-fix", revision=1, command=[SCRIPT, JOIN]))
+    killer.join()
+    carousel.local.start(leader)
+    assert results(carousel, name) == [ALL]
+    assert {it.revision for it in client.campaigns(CampaignQuery(search=name))} == {2}
+
+
+def test_assign_gives_away_the_rounds_too(carousel):
+    carousel.client.issue_token("ann", "owner", carousel.folder / "ann")
+    carousel.client.submit(step("given"))
+    carousel("assign", "given", "ann")
+    rows = carousel.client.campaigns(CampaignQuery(search="given"))
+    assert [it.owner for it in rows] == ["ann"] * 3
