@@ -26,3 +26,35 @@ The leader cancels a download that has had no link for the workers' grace. A cli
 - **Snakemake asks for a job's inputs only as it starts the job.** Its `inventory` call sees every input, but also those of jobs that need not run: a rerun of 3 jobs in 120 would recall 120 files.
   The plug-in therefore takes the list of unfinished jobs from its caller's workflow. That is outside the plug-in interface, so a test with the real Snakemake counts the requests.
 - Jobs run in Snakemake's order, so the local disk must hold all the inputs. Only a scheduler plug-in could run them in tape order.
+
+## Speed
+
+`bench/get.py`, on 32 quiet cores with TLS, three coordinators, tape that takes no time, and all files in memory. Each figure is one run, with the command's start of about 1 s.
+
+| | 0.5.0 | now | one `cp -r` |
+| --- | --- | --- | --- |
+| `get`, 20,000 files of 4 kB, four buffers, files/s | | 4,192, 3,872, 5,370 | 29,000 to 46,000 |
+| `get`, 5,000 of 0.5 MB, four buffers, files/s | | 345, 496 | 2,300, 3,300 |
+| `get`, 4 of 2 GB, GB/s | | 1.5, 1.3, 2.9 | 0.25, 1.5, 1.7 |
+| leases, 1,500 of 4 kB, commits/s | 49, 46, 43 | 207, 186, 209 with `commit_later` | |
+| `fetch` of those outputs, files/s | 823, 582, 830 | 906, 1,017, 1,019 | |
+
+The first run of the 0.5 MB files has no figure: the whole series met its limit of 170 s there, after a `cp` that took seven times as long as later. It was not seen whether that `get` was slow or stuck.
+
+The following were measured on a machine with a load of 50 to 75, and so are rough.
+
+| Change | Gain by itself |
+| --- | --- |
+| Hold 1,000 small files at a time, not 128 | 20,000 files in 5.9 s, from 7.6 |
+| No `Path` and no template for a plain name | 4.2 s, from 5.9 |
+| `commit_later` | 400 commits/s from 50, with 6,000 files |
+| One thread removes leases' folders, and one job both flushes and hashes | 450 to 510, from 400 |
+| `fetch` gives its threads parts, not single outputs | 1,300 files/s, from 970 |
+| 32 files of 0.5 MB to a stream (`bench/alternatives/get-batched-copies.patch`) | 930 files/s from 590 if they are staged, but only 6.4 to 7.0 s from 7.6 from tape. Not taken |
+
+What stands in the way:
+
+- **Small files** cost the client's one loop about 0.2 ms each, and the leader 0.13 ms. So a client with no cost at all would gain less than twice. A real drive gives far fewer.
+- **Files of 0.5 MB** are the worst gap: a sixth of `cp`. The fetching threads spent four tenths of their time waiting for a stream's first reply, yet batches gained little. The cause was not found.
+- **One `commit` at a time** stays at 50 a second, since the leader leaves 20 ms between appends. That was the whole of the leases' limit, and not their disk or the storage nodes.
+- With a folder as tape, the tape service spends 1 ms of its one core on each small file, and `get` makes 1,000 a second.

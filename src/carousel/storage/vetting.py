@@ -19,7 +19,7 @@ _READ_ALL = (wire.GetCopy, wire.FindCopy, wire.CheckCopy, *_READ_OUTPUTS)
 MAY_ASK: dict[Access, tuple[type, ...]] = {
     "node": (wire.PutCopy, wire.PullCopy, wire.DropPull, wire.PutTrust, *_READ_ALL),
     "worker": (wire.PutOutput, wire.HoldRoom, *_READ_ALL),
-    "operator": (wire.GetCopy, wire.GetCopies, wire.CheckCopy, *_READ_OUTPUTS),
+    "operator": (wire.GetCopy, wire.CheckCopy, *_READ_OUTPUTS),
     "reader": _READ_OUTPUTS,
 }
 MAY_ASK["worker"] += wire.GetCopies, wire.PutOutputs
