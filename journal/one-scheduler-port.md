@@ -139,4 +139,13 @@ Limits and the timer of cuts changed after the table above. So the weeks were ru
 **Helix in full has no result with the steering.** Its simulation was stopped after 44 CPU-minutes, and the old scheduler's took 25. So the leader's cost for each task may be much higher than before.
 
 The test of the main job on a stand-in for Lustre timed out in one run of the whole suite, and passed in 16 runs alone. One file was never restored, and the site was overdue with that file.
-The stand-in marked a restore as running before it started the restore, so a kill of the gateway between the two would leave exactly that. The stand-in now does both in one step. That cause was inferred, and not confirmed.
+The stand-in marked a restore as running before it started the restore, so a kill of the gateway between the two would leave exactly that. The stand-in now does both in one step. A model that had not made that change then tested the cause:
+
+| trial | result |
+| --- | --- |
+| the stage command is killed at a random moment | The old stand-in left 17 marks with no restore in 53 kills. The new one left none in 57 |
+| one such mark is planted in the whole test | It times out at the same wait |
+| the whole test with the old stand-in: 30 runs on a loaded machine, 28 on one core, and 8 with the kill aimed at a restore | None failed. The stand-in was in that gap for 0 to 8% of the 2 s before the kill |
+| the only other way to an endless `waiting` that was found: a stage command whose end the gateway misses | None in 8,000 commands on two cores |
+
+So the gap was real, and it gives the symptom. The failed run's folder is gone, so nothing proves that it was the cause that time. The change weakens no check of the product.

@@ -29,7 +29,7 @@ A model that wrote none of the changes compared 03aea364 with 257f8098. It only 
 | `test_keeper.py`, `trusts_the_disks`, and `tests/net/test_errands.py` | They follow two checks that the product gave up. A failover no longer asks every node for every output. A node checks a large output's adler32 on arrival, and not its SHA-256 | Only by undoing those choices |
 | `checker/local.py`, `Site.up` (unlisted) | It starts the tape services itself. So the run no longer shows that `carousel up` restarts a killed one | Let `up` take the journal's folder |
 
-The first row has since been restored: `Checker._judge_eviction` has both rules. The other rows are open.
+The first row has since been restored: `Checker._judge_eviction` has both rules. A node now checks a large output's [XXH3-128](one-pass-of-sha-256.md), and `test_errands.py` asserts that. The other rows are open.
 
 ## As strict
 
