@@ -84,35 +84,44 @@ The node looks when a task asks for the file. Polling all pins would find an evi
 A read-only input [changes the result](bugs/shared-input-writable-once.md) of a command that writes to its input and ignores the error. Where the buffer lies must not change results.
 So the site's disk is read-only for every task, and only a campaign with `in_place` is given paths there.
 
-## Speed: 7 GB/s, and the target of 12 is missed
+## Speed
 
-`bench/uneven.py --median-mb 145 --sigma 0.8 --largest-mb 800 --percent 10 --slots 32 --init=--site-buffer --keys in_place=true`, on a quiet 32-core EPYC VM, with TLS, on tmpfs.
-Each figure is one run of 8 to 22 s, and the rows are from three machines and three commits. With `--pool`, a plain folder holds 80 to 100 GB under hard-linked names.
+`bench/realjob.py /dev/shm/job --tls --in-place --file-mb 200 --busy --site-buffer folder --gb 15 --times 9`, on a 32-core EPYC VM that ran nothing else. Six nodes, 32 slots, a cap of a quarter, and every output checked.
+The folder is on tmpfs, and holds 15 GB under nine hard-linked names each. It stands for a site that brings files online at no cost to this machine. The simulated library copies each file to its disk (`library --gb 12 --times 5`).
 
-| source | scheduler | cap | GB/s | CPU-s a GB | busy cores |
-| --- | --- | --- | --- | --- | --- |
-| nodes' own buffers, with no `in_place`, for comparison | old | a quarter | 4.1 | 6.6 | 27 |
-| the simulated library's disk, 41 GB | old | a quarter | 5.2 | 3.1 | 16 |
-| folder, described as drives of 0.29 GB/s | old | a quarter | 5.1 | 3.9 | 20 |
-| the same | old | 300 GB | 5.7, 6.9 | 4.0, 2.7 | 23, 19 |
-| the same | steering | a quarter | 7.2 | 2.1 | 15 |
-| folder, described as drives of 10 GB/s | old | a quarter | 4.7, 7.2 | 3.1, 2.6 | 15, 19 |
-| the same, with 64 slots and 8 nodes | old | a quarter | 7.6 | 2.8 | 21 |
-| the same, with 32 slots | old | 300 GB | 5.8 | 3.2 | 18 |
-| the same | steering | a quarter; 100 GB | 6.9; 7.2 | 2.6 | 18; 19 |
+| source, seed | GB/s with the sum in Python | with the native sum | CPU-s a GB | busy cores |
+| --- | --- | --- | --- | --- |
+| folder, 10 | 5.5 | **12.8** | 3.8 → 2.1 | 21 → 27 |
+| folder, 11 | 6.0 | **13.0** | 2.9 → 2.1 | 17 → 27 |
+| simulated library, 12 | 4.7 | **5.6** | 4.2 → 2.4 | 20 → 13 |
 
-At 2.1 to 2.6 CPU-seconds a GB, 32 cores would allow 12 to 15 GB/s. So the CPU is not the limit. On a loaded machine, 29% of the CPU went to reading files, mostly for their sums, and 19% to SHA-256.
+### The idle cores were waiting for Python's lock
 
-### Why cores are idle: known only in part
+Earlier runs gave 4.7 to 7.6 GB/s with half of the cores idle, and no task ready. These guesses were tried then, and gained nothing: faster drives in the folder's description, a cap of 300 GB, another scheduler, and 64 slots.
 
-In nearly every sample no task is ready, slots are free, and the buffer is under half full. So files are not *staged* fast enough. The workers and the cap are not the limit.
+The clue was a column that had not been looked at: 80 to 90% of the cap was *on order*. So the leader had asked for enough, and the files waited at the nodes. Each node passed about 1 GB/s, whatever its 16 threads did.
+Twelve nodes in place of six then gave 12.3 GB/s in place of 5.2 to 5.4, so the limit was in each process.
 
-| suspect | finding |
+A thread read 256 KiB and summed it, and gave up the interpreter's lock for each of the two. That is 8,000 handovers a GB, each of which may wake a sleeping virtual processor.
+The lock had been cleared of suspicion, because one process summed 6.5 GB/s in a test of its own. Such a test gave 6 to 9 GB/s again on a Xeon VM, so it does not show the trouble.
+`net/native.sum_more` now reads and sums 256 MiB in one call. Workers use it too, and their share of the gain was not measured apart.
+
+### What is the limit now
+
+With the folder, the machine is. The mean of 27 busy cores includes over a second in which the commands `limit` and `wait` start and end. While the job runs, tasks wait for slots and the buffer is 50 to 95% staged.
+
+| CPU-s a GB | |
 | --- | --- |
-| The gateway does not poll before a drive could have read the file. A plain folder was described as 24 drives of 0.29 GB/s | True by the code, and `init --archive` now says 10 GB/s. **That alone gave no gain beyond the noise** |
-| The old scheduler keeps an eighth of the free room on order, which is one or two files for each drive | True by the code: 250 mounts for 24 cartridges. **But a cap of 300 GB gave no gain**, nor did the steering |
-| The node's sum holds Python's lock | Unlikely: one process summed 6.5 GB/s in 16 threads. Pieces of 4 MB were no faster |
-| A file's way from order to staged | On a loaded machine: 0.10 s in the gateway, 0.20 s for the sum, 0.005 s for the pin. Only about four files were on that way at a time |
-| The first 3 s of a run reach only 2 GB/s | Not explained. The VM's first touch of its memory is a guess |
+| 0.8 | nodes: one sum of each input, and two copies of each output over TLS |
+| 0.55 | shepherds' first threads: the tracer, and hashing and sending the outputs |
+| 0.35 | shepherds' other threads, which sum each input for each of its 1.45 readers |
+| 0.23 | the commands |
+| 0.1 | coordinators |
 
-With no sum at the node, one run under a load of about 80 gave 4.7 GB/s and 1.6 CPU-s a GB, against 2.9 and 3.6 GB/s and 2.1. That is the next thing to try on a quiet machine. Each reader sums the file anyway, so that sum is needed only to tell a bad recall from a later fault.
+Only fewer checks would gain much. Leaving out the node's sum would save about an eighth, but a bad recall could then not be told from a later fault. It stays.
+
+**With the simulated library the target of 12 is missed, and the machine is not the limit.** Only 13 cores are busy, and 80% of the cap is on order again. The library's one process copies each file to tmpfs, and its threads use only 2.6 cores.
+So they wait for something. The guess is the kernel's locks for making large pages (`pages.Runway`). Small pages, larger windows and separate processes were tried only on a loaded machine, where the noise hid any difference.
+A real site does that copy on its own machines.
+
+Each row is one pair of runs, in turns. The runs with the native sum took 10.4 to 11.0 s.
