@@ -36,4 +36,4 @@ The first three were found by reading, before any run. Keeping the rounds' outpu
 
 `bench/trials.py N --reductions` follows every file through the rounds, on random sites with faults. None of 116 seeds from 100 up failed.
 In 63 of them, with 1,749 outputs, the whole reduction ended with nothing given up, so that each output had to count exactly once. The others require at most once.
-The trial gives commands to single steps. That a command reaches all the steps is tested only on a live cluster, and with no failover in the middle of a command.
+The trial gives commands to single steps. That a command reaches all the steps is tested only on a live cluster, where two redos have their leader killed after a fixed delay.
