@@ -11,10 +11,8 @@ from contextlib import ExitStack, contextmanager
 from multiprocessing.connection import wait
 from pathlib import Path
 
-from carousel import config
 from carousel.client import Client
 from carousel.net import ports
-from carousel.site.local import LocalCluster
 from checker import archive, herd, tape_reads
 from checker.record import Recorder
 
@@ -62,11 +60,8 @@ class Site:
         self.recorder, self.cluster = recorder, folder / "cluster"
 
     def up(self) -> None:
-        """Start what is not running. The tape services keep their journals in the record."""
-        site = config.Site(self.cluster)
-        journal = self.recorder.folder / tape_reads.FOLDER
-        LocalCluster(site, journal, detached=True).start(*site.cluster.services)
-        self.carousel("up")
+        """Start what is not running. The nodes keep their journals in the record."""
+        self.carousel("up", "--journal", self.recorder.folder / tape_reads.FOLDER)
 
     def carousel(self, *words: object) -> None:
         program = Path(sys.executable).with_name("carousel")

@@ -197,6 +197,7 @@ def up(
     foreground: Annotated[
         bool, typer.Option("--foreground", help="Stay, and stop the nodes at Ctrl-C.")
     ] = False,
+    journal: common.JournalOption = None,
     cluster: ClusterOption = DEFAULT_CLUSTER,
     as_json: JsonOption = False,
 ) -> None:
@@ -207,7 +208,7 @@ def up(
     from carousel.site.local import LocalCluster, Stragglers
 
     site = Site(cluster)
-    local = LocalCluster(site, detached=not foreground)
+    local = LocalCluster(site, journal, detached=not foreground)
     with files.locked(site.folder / RUN_FOLDER):  # two at once would both start each node
         started = local.start(*nodes or ())
     try:

@@ -12,11 +12,12 @@ from carousel.core.peers import shares
 from carousel.core.peers.absence import absence
 from carousel.core.peers.node import LiveNode
 from carousel.core.recall.report import Cause, Obstacle
-from carousel.core.tasks.attempts import TaskQueue
+from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.protocol.tape import is_tranche
 from carousel.units import size
 
 MAX_NAMED = 3
+MAX_TIMED = 512  # open tasks, of a campaign that is in its last round
 HELD_UP_FRACTION = 1 / 2  # of the drives' time: reads and mounts should explain more
 
 
@@ -114,6 +115,7 @@ def by_tape(look: Look, queue: TaskQueue) -> Block:
     name, of = queue.campaign.name, look.of
     if queue.ready_tasks() + len(queue.runs) >= queue.open_tasks:
         is_short = queue.id in of.queues.waiting and queue.load >= queue.slots
+        is_short = is_short and not _ends_as_soon(look, queue)
         return attempts.slots(look, queue) if is_short else kinds.LAST_TASKS(name, reads_tape=True)
     if stopped := libraries.total_outage(look, queue) or libraries.held_cartridges(look, queue):
         return stopped
@@ -125,6 +127,21 @@ def by_tape(look: Look, queue: TaskQueue) -> Block:
     if block.kind.limit != "drives" and (pinned := libraries.pinned_for_held(look, queue)):
         return pinned
     return libraries.trouble(look, queue) or block
+
+
+def _ends_as_soon(look: Look, queue: TaskQueue) -> bool:
+    """Return whether the attempts that workers already have will outlast the tasks that wait."""
+    times = queue.times
+    if not times.samples or queue.open_tasks > MAX_TIMED:
+        return False
+    started, longest_s = list[float](), 0.0
+    for run in (its[-1] for its in queue.runs.values()):
+        left_s = times.mean_for(run.input_bytes)
+        if run.started != NOT_STARTED:
+            started.append(left_s := max(run.started + left_s - look.now, 0))
+        longest_s = max(longest_s, left_s)
+    waiting = queue.open_tasks - len(started)
+    return 0 < waiting <= len(started) and sorted(started)[waiting - 1] + times.mean_s < longest_s
 
 
 def by_obstacles(look: Look, queue: TaskQueue) -> Block:

@@ -31,6 +31,7 @@ CAUTION = 4  # bytes to commit, for each in the others' stuck backlogs, to earn 
 KEEP, SLOWER = 3 / 16, 4  # of the cap: kept from productions whose tasks run so many times longer
 LAG_HOURS = 2  # no sweep waits for the room of such a sharer, if its tasks also run so long
 MEMORY_DAYS = 7  # a site has requests for so long after the last one
+LATEST = 16  # campaigns, among which a new leader looks for that request
 WINDOW = 0.55  # of the usable room: a production's open tasks, on a site that has requests
 FEED = 1 / 8  # of the cap: what may be open there beyond the running tasks in any case
 PINS = 1 / 3  # of the usable room: the pins that a production may make beyond the line's width
@@ -50,6 +51,7 @@ SPILL = 2 / 3  # or does not run, if it has nothing else to read itself;
 SPILL_BUSY = 1 / 2  # likewise, on a site with requests or linked tasks
 LADEN, LADEN_ALONE = 0.4, 0.75  # of the cap: a party's requests that stand; with no production
 UNCOUNTED = 1 / 2  # of the cap: how far a new leader fills it before it knows the backlogs
+FIRST_S = 0.5  # and for how long it books nothing meanwhile
 HELD = 1 / 3  # of the room that the others leave: the inputs of a campaign's held tasks
 RESERVES = 1 / 2  # of the cap: the most that is kept for the next tasks of healthy productions
 SICK = 1 / 4  # of the cap: once sick campaigns hold more, healthy ones are kept FEED to stream in
@@ -57,6 +59,14 @@ CROWD = 8  # campaigns with a stop on one cartridge: further ones add ever fewer
 FEW_READERS = 16  # of a pin, whose other inputs are looked at
 SAMPLED_TASKS, DRIFT = 512, 1 / 16  # a sample stands until so much of the unread bytes has gone
 MAX_FOLLOWED = 256  # tasks that are opened at a time in the line's order
+
+
+def _last_request_at(context: Context) -> float:
+    """Return when the latest request began, so that a new leader keeps room as the last one did."""
+    most_bytes = REQUEST * context.settings.cap_bytes
+    latest = (it.facts for it in context.catalog.campaigns[: -LATEST - 1 : -1] if it.reads_tape)
+    starts = (it.spans[0][0] for it in latest if it.spans and it.input_bytes < most_bytes)
+    return next(starts, -math.inf)
 
 
 class Welcome(dict[Need, bool]):
@@ -81,7 +91,7 @@ class Room:
         self.productions: dict[Need, None] = {}
         self.accounts: dict[tuple[object, ...], Account] = {}  # of requests
         self.backlog_bytes = 0.0
-        self.asked_at = -math.inf  # when the last request came
+        self.asked_at = _last_request_at(context)  # when the last request came
         self.jammed_until = -math.inf  # till then, tasks with a file that no node has room for wait
         self.epoch = 0  # rises when a production comes or goes
         self.closed: frozenset[int] = frozenset()  # cartridges that cannot be read
@@ -169,9 +179,11 @@ class Room:
     def _weigh(self, need: Need) -> bool:
         queue, task_bytes = need.queue, need.queue.task_bytes
         # Reads go on until enough tasks have failed to tell an outage from bad files.
-        unlisted = sum(map(len, queue.bulk)) + max(len(queue.parked) - BREAKER_TASKS, 0)
+        excused = 0 if queue.failing else BREAKER_TASKS
+        unlisted = sum(map(len, queue.bulk)) + max(len(queue.parked) - excused, 0)
         need.backlog_bytes = queue.pinned_bytes + unlisted * task_bytes + self._unfed_bytes(need)
-        need.working_bytes = queue.running_bytes
+        need.working_bytes = 0 if queue.failing else queue.running_bytes  # probes free nothing
+        need.backlog_bytes += queue.running_bytes - need.working_bytes
         if not (need.ordered_bytes or need.owed):
             need.unready_bytes = 0
         elif need.linked:
@@ -556,9 +568,14 @@ class Room:
         return True
 
     def _awaits_backlogs(self, files: list[int]) -> bool:
-        """A new leader books nothing for a failing or paused campaign, whose backlog is unknown."""
+        """Until it knows the backlogs, a new leader books nothing for a failing or paused campaign.
+        At first it books nothing at all, since it mostly knows them within a few steps.
+        """
+        context = self._context
         if self._knows_backlogs:
             return False
+        if self._buffer.used_bytes and context.now < context.started_at + FIRST_S:
+            return True
         queues = (it.queue for file in files for it in self._books.claimants(file).owners)
         return any(queue.failing or queue.campaign.facts.paused for queue in queues)
 
