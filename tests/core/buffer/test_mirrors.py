@@ -141,3 +141,17 @@ def test_a_hot_file_that_a_worker_cannot_get_is_mirrored_for_it_and_not_moved(mo
     of.mover.bring_within_reach([0], SimpleNamespace(complaints=slow))
     site.wait(5)
     assert len(with_mirrors(nodes)) == 3 and of.buffer.by_file[0].id == original.id
+
+
+def test_no_read_is_ordered_for_a_file_whose_mirror_is_being_promoted():
+    site = Site(tidy(100), shares=[200] * 4)
+    for node in site.nodes.storage.values():
+        Mirroring(node)
+    site.submit("reco", [[0, file] for file in range(1, 100)], seconds=1_000)
+    site.wait(900)  # the drives are idle again
+    buffer, ordered = site.engine.scheduler.buffer, []
+    reserve = buffer.reserve
+    buffer.reserve = lambda file, size: ordered.append(file) or reserve(file, size)
+    holder(site, 0).lose([buffer.by_file[0].id], site.now)
+    site.finish()
+    assert 0 not in ordered and site.reads[0] == 1

@@ -176,7 +176,7 @@ class Mirroring:
                 by_file[mirror.file].append((store, mirror.copy))
         since = context.now - context.durations.mirror_check_s
         self._promoted_at = {file: at for file, at in self._promoted_at.items() if at > since}
-        sources = {}
+        sources, promoting = {}, set[int]()
         for file, mirrors in by_file.items():
             whole = [(store, copy) for store, copy in mirrors if copy in self._holders[store].whole]
             if original := self._staged(file):
@@ -185,10 +185,13 @@ class Mirroring:
                 elif mirrors == whole or self._workers <= 2 * len(mirrors):
                     mirrors = [*whole, (original.store, original.id)]
                 sources[original.id] = [(store.name, copy) for store, copy in mirrors]
-            elif whole and file not in self._promoted_at and not self._awaits_a_listing():
-                (store, copy), self._promoted_at[file] = whole[0], context.now
-                context.send_eager(self._holders[store].peer, PromoteMirror(copy))
-        self._buffer.offer_mirrors(sources, {s: it.size_bytes for s, it in self._holders.items()})
+            elif whole and not self._awaits_a_listing():
+                promoting.add(file)
+                if file not in self._promoted_at:
+                    (store, copy), self._promoted_at[file] = whole[0], context.now
+                    context.send_eager(self._holders[store].peer, PromoteMirror(copy))
+        mirror_bytes = {store: it.size_bytes for store, it in self._holders.items()}
+        self._buffer.offer_mirrors(sources, mirror_bytes, promoting)
 
     def _awaits_a_listing(self) -> bool:
         """Whether a new leader may yet hear of an original."""

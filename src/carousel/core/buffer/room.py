@@ -24,6 +24,7 @@ class Room:
         self._turn = 0
         self._seen: object = None
         self.mirrored: dict[int, list[tuple[str, int]]] = {}  # by copy: each node and copy to read
+        self.promoting: set[int] = set()  # lost files whose mirrors spare a read from tape
         self._mirror_bytes: dict[Store, int] = {}  # which count as free
 
     @property
@@ -68,9 +69,12 @@ class Room:
         return sum(self._mirror_bytes.values())
 
     def offer_mirrors(
-        self, mirrored: dict[int, list[tuple[str, int]]], mirror_bytes: dict[Store, int]
+        self,
+        mirrored: dict[int, list[tuple[str, int]]],
+        mirror_bytes: dict[Store, int],
+        promoting: set[int],
     ) -> None:
-        self.mirrored = mirrored
+        self.mirrored, self.promoting = mirrored, promoting
         self._mirror_bytes = {store: size for store, size in mirror_bytes.items() if size}
 
     def mirrors_for(self, copy: int, turn: int) -> tuple[tuple[str, int], ...]:

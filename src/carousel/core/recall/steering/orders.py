@@ -94,6 +94,8 @@ class Orders:
                 guarded.frozen and guarded.is_frozen(file)
             ):
                 break
+            if file in buffer.promoting:
+                break
             if (copy := buffer.reserve(file, size)) is None:
                 self.gapless = file if size <= buffer.free_bytes else self.gapless
                 break
