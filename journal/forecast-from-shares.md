@@ -60,6 +60,21 @@ Inputs were recorded once at each look, and each variant was judged on that reco
 ## What stands in the way
 
 Campaigns of some hours end a third later than forecast at the median. Stragglers and failures among their last tasks cause that, and the model has no term for either.
-A production that shares an older one's files may ride along and end with it, or may get an even share. Only the scheduler's rules tell which, and its paces tell only after it has begun.
-Under the new scheduler, the smaller of two campaigns on a full pool is forecast up to a fifth too late. That test is expected to fail.
-A request whose file lies far along a mounted cartridge can wait six times as long as forecast under the old scheduler. That test is expected to fail.
+`plan` is within 5% in two miniatures of six. Over three seeds it gives 0.90 to 1.03 of the real time for `helix`, 0.83 to 0.90 for `scattered`, 0.82 to 0.98 for `busy`, and 0.72 to 0.76 for `urgent`.
+The real time of `helix`'s last campaign itself varies by a tenth with the seed. Why `urgent` takes 1.6 times its own reads was not traced.
+
+## Holding it to the old tests
+
+The tests' old bounds were put back, and the model was changed until they held. The last column is the mean error of long and short campaigns' forecasts on sites 100 to 113, which were used for tuning.
+
+| Change | Scene | Before | After | Random sites |
+| --- | --- | --- | --- | --- |
+| A sweep reads what others need on its cartridges, unless it outranks them | `plan` for `helix` and `scattered`, over the real time | 0.38, 0.32 | 0.90, 0.83 | 8.8%, 20.6% |
+| A share rises as the work runs out: a rival that would do the part `d` does `1 - sqrt(1 - d)` | the smaller of two campaigns on a full pool | 21% late | 2% | 7.9%, 19.9% |
+| Running tasks hold 75% of the buffer, not 80% | long tasks that fill it | 12% early | 8% | 8.1%, 19.9% |
+| The drives' real speed counts after four mounts a drive, not two | an urgent campaign's first forecast | 7% early | 3% late | not measured |
+| A mounted cartridge costs no mount | a request at the end of one | 7% late | under 5% | not measured |
+| A request waits for the first slot of a full pool | slots held for 3,000 s: the median error | 50% | under 25% | not measured |
+
+With the first change, the range no longer has to allow for coming last. The median range of a short campaign narrowed from 1.43 to 1.20 of its length, and 94% of the ends still lay in it.
+A range can still be three times as long as a request. On the random sites, the real time left of a campaign with no pace is 0.55 to 3 times the forecast, nine times in ten.

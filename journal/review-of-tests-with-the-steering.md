@@ -29,7 +29,30 @@ A model that wrote none of the changes compared 03aea364 with 257f8098. It only 
 | `test_keeper.py`, `trusts_the_disks`, and `tests/net/test_errands.py` | They follow two checks that the product gave up. A failover no longer asks every node for every output. A node checks a large output's adler32 on arrival, and not its SHA-256 | Only by undoing those choices |
 | `checker/local.py`, `Site.up` (unlisted) | It starts the tape services itself. So the run no longer shows that `carousel up` restarts a killed one | Let `up` take the journal's folder |
 
-The first row has since been restored: `Checker._judge_eviction` has both rules. A node now checks a large output's [XXH3-128](one-pass-of-sha-256.md), and `test_errands.py` asserts that. The other rows are open.
+## What became of each row
+
+Another model restored the rows, and ran them. [room-beside-the-sick.md](room-beside-the-sick.md) has the changes to the scheduler.
+
+| Row | Now |
+| --- | --- |
+| `promised_to` | `Checker._judge_eviction` has both rules. Each bug is planted in `test_evictions.py`, and caught |
+| 16 requests; 88 of 95 tasks | Both limits are back, and pass |
+| The forecast | The bounds of 10% and 6% on competing campaigns are back, and pass. So do the deleted request, and the two bounds on `plan`. Ranges and errors are bounded. **`plan` is within 5% in two simulations of six.** The other four are strict expected failures, which fail for real past 30%. In 0.5.0 one was |
+| `without_mirrors` | `History.repeats` pairs a read with all copies that stood, requires a fault of each, and counts mirrors. Mirrors that come and go within that count are not bounded |
+| `hot_file` | `aimed` strikes once with a whole mirror, and once with none. The second file has too few readers for a mirror, since a lack of room cannot be arranged. `partial` still strikes by chance |
+| Mirrors in the trials | `with_mirrors` adds them. It found a bug: the leader ordered a read from tape in the step in which it promoted a mirror. That is mended |
+| The two tests of new plans | One test compares ten new plans with none. The bound of 66 files holds at the ceiling. With 20 requests there are 68, since all are now served |
+| `do_not_stay_queued` | All 80 must commit within 4,500 s. Release 0.5.0 takes 3,000 |
+| `test_sick.py`, `test_blame.py` | 317, 330 and 346 are in, and pass. Fresh seeds showed the issue of the new leader on 12 of 200. Four of those are in, and one is an expected failure |
+| `a_large_new_file_waits_for_its_share` | Back, with a larger file, for which no split fits both |
+| The five scenes | Each proves its set-up with `need`, or has a case for each answer |
+| Shares | Five scenes in `test_turns.py`. One showed that five owners of a group took nine tenths of the drives from an equal group. That is mended |
+| `trials/test_steering.py` | `test_interrupted.py` kills the coordinator and a storage node while the half-read tasks of 0.5.0 are open |
+| `Site.up` | `carousel up --journal` starts every node |
+| `test_why`, site 4105 | It passes. The five tasks that workers already held outlasted the rest, so `why` no longer names a pool then |
+
+The rows of `tasks_that_come_due_together`, `a_rush_of_requests` and `trusts_the_disks` went with the work on the leader's pauses and on the storage nodes.
+A node now checks a large output's [XXH3-128](one-pass-of-sha-256.md), and `test_errands.py` asserts that.
 
 ## As strict
 
