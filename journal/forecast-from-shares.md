@@ -65,7 +65,7 @@ The real time of `helix`'s last campaign itself varies by a tenth with the seed.
 
 ## Holding it to the old tests
 
-The tests' old bounds were put back, and the model was changed until they held. The last column is the mean error of long and short campaigns' forecasts on sites 100 to 113, which were used for tuning.
+The tests' old bounds were put back, and the model was changed until they held. The last column is the mean error of long and short campaigns' forecasts on about 14 sites from 100, which were used for tuning.
 
 | Change | Scene | Before | After | Random sites |
 | --- | --- | --- | --- | --- |

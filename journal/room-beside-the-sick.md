@@ -13,7 +13,7 @@ A known issue hid a fourth loss: a newcomer with a wide task made an older campa
 | A file that fitted no node was opened, and its debt filled its campaign's window | A file larger than a node's usable room waits while its campaign has other tasks | 89 of 95 in 1,500 s | 93 |
 | A chain had booked a quarter of the cap for early reads just before the first request came | That request cancels early reads that pass a 16th of the cap, and the guard is made again | 11 requests served | 20, with the ceiling above |
 | Room was kept for a wide task that the guard would never grant, so the others ran one task at a time | A reserve lapses if its task cannot open once the others have drained. Each lapse is twice as long | 37,000 s | 10,900 s |
-| A new leader forgot that the site has requests, read before it knew the backlogs, and took a failing campaign's probes for work that frees room | It finds the last request in the catalog, books nothing for half a second while backlogs are unknown, and counts probes as backlog | 12 of 200 seeds | 4 with the first two, and 1 with all |
+| A new leader forgot that the site has requests, read before it knew the backlogs, and took a failing campaign's probes for work that frees room | It finds the last request in the catalog, books nothing for half a second while backlogs are unknown, and counts probes as backlog | 12 of 200 seeds | 4 without the probes, and 1 with them |
 
 The bad weeks kept their pace. Each figure is one run of the bad week alone, under the referee, with no violation. They cover the first four rows.
 
@@ -26,7 +26,6 @@ The bad weeks kept their pace. Each figure is one run of the bad week alone, und
 
 - **Cancelling all early reads at the first request** cost `weather` 3 to 5% on three seeds, and took `seismic`'s p99 stretch from 1.6 to 11. The first guess was the higher ceiling on pins, which had no part in it.
 - **Cancelling them without a new plan** served the requests, and made the chain crawl with a quarter of the buffer free. The guard still counted the cancelled files. The first guess was that it kept room for ended requests.
-- **One ceiling of two thirds on the requests' pins,** as in 0.5.0, served 19 requests of 20. The chain then did 122 tasks, against 222.
 - **Half the cap for a production until it commits** cured 3 of the 13 stuck sites. It was not taken, since every production would start slower.
 - **For the wide task,** keeping room from the line's first task changed nothing, and limiting early reads gave 25,000 s. Neither makes the guard grant it.
 
@@ -34,7 +33,7 @@ The bad weeks kept their pace. Each figure is one run of the bad week alone, und
 
 | Stall | Is it forced? |
 | --- | --- |
-| A healthy task does not fit beside what sick campaigns hold | Yes, once the files are on disk: promise 1 keeps them, and the cap holds. The steering opens tasks sooner than 0.5.0, so it holds more when a campaign falls sick. In the 13 sites that were traced or listed, that explains the difference |
+| A healthy task does not fit beside what sick campaigns hold | Yes, once the files are on disk: promise 1 keeps them, and the cap holds. The steering opens tasks sooner than 0.5.0, so it holds more when a campaign falls sick. In the nine sites that were traced, the room went before the healthy campaign came |
 | A paused or held campaign stops its sharers; sick requests stop some healthy ones | Yes. Each shared file that is read must stay, so at most a buffer of them can be read ([the argument](sick-requests-and-healthy-ones.md)) |
 | A lowered cap, or an absent node, stops work | Yes: the inputs of half-read tasks cannot go, and their other inputs do not fit |
 | Requests for a chain's files wait at the ceiling on pins | Only once their files pass the cap. Before that it is a choice, which keeps room for the chain. `keep_for = "started"` ends it |

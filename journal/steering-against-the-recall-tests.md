@@ -46,7 +46,9 @@ A request may turn a file that a production's index has elsewhere. That costs a 
 The other design, considered and not built, lists both copies as stops and lets the first drive win. It needs no estimate.
 But two drives could sweep twin cartridges at once, and a request could not prefer the library that answers sooner.
 
-## What is still weaker than in 0.5.0
+## What was still weaker than in 0.5.0
+
+[A later entry](room-beside-the-sick.md) takes up both.
 
 - On 60 random sites with tasks of up to a third of the buffer, where all campaigns but one fall sick, the healthy one stayed without room on 2, and on none in 0.5.0.
   Dropping debts at a stall cures neither. A campaign's first task may take the room that is kept for another, and keeps it if the campaign then falls sick.

@@ -25,4 +25,4 @@ On a third, 3540, the old leader's filters shut a campaign with several inputs a
 
 Forgetting the cramp at every standstill, and not only behind a bar, cured 3140 no better. Ordering nothing until the second plan was not built: with 200 million files that would idle the drives for minutes after a failover, to save one read.
 
-Under the steering, seeds 3333 and 3540 pass: a new leader books no file of a failing or paused campaign until it knows the backlogs ([the entry](../steering-against-the-tests.md)). Fresh seeds were not searched again.
+Under the steering, seeds 3333 and 3540 pass: a new leader books no file of a failing or paused campaign until it knows the backlogs ([the entry](../steering-against-the-tests.md)). Fresh seeds showed [further causes](../room-beside-the-sick.md).

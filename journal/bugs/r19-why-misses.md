@@ -22,3 +22,4 @@ On fresh sites, 5200 to 5207, 1 answer of 95 misses and 2 name nothing that help
 That site's test is expected to fail.
 
 With the steering, site 4105 also had one answer in 23 that named a full pool, though further workers there gained nothing. The cause was not traced, and the answer went with later changes to the schedule.
+On site 4105, five tasks already waited on their workers, and one of those set the end. `why` now names no pool if the attempts that workers have will outlast the tasks that wait.
