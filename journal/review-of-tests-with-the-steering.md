@@ -43,7 +43,7 @@ Another model restored the rows, and ran them. [room-beside-the-sick.md](room-be
 | Mirrors in the trials | `with_mirrors` adds them. It found a bug: the leader ordered a read from tape in the step in which it promoted a mirror. That is mended |
 | The two tests of new plans | One test compares ten new plans with none. The bound of 66 files holds at the ceiling. With 20 requests there are 68, since all are now served |
 | `do_not_stay_queued` | All 80 must commit within 4,500 s. Release 0.5.0 takes 3,000 |
-| `test_sick.py`, `test_blame.py` | 317, 330 and 346 are in, and pass. Fresh seeds showed the issue of the new leader on 12 of 200. Four of those are in, and one is an expected failure |
+| `test_sick.py`, `test_blame.py` | 317, 330 and 346 are in, and pass. Fresh seeds showed the issue of the new leader on 12 of 200. Their causes are mended, and five are in |
 | `a_large_new_file_waits_for_its_share` | Back, with a larger file, for which no split fits both |
 | The five scenes | Each proves its set-up with `need`, or has a case for each answer |
 | Shares | Five scenes in `test_turns.py`. One showed that five owners of a group took nine tenths of the drives from an equal group. That is mended |

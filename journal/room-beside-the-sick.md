@@ -14,6 +14,7 @@ A known issue hid a fourth loss: a newcomer with a wide task made an older campa
 | A chain had booked a quarter of the cap for early reads just before the first request came | That request cancels early reads that pass a 16th of the cap, and the guard is made again | 11 requests served | 20, with the ceiling above |
 | Room was kept for a wide task that the guard would never grant, so the others ran one task at a time | A reserve lapses if its task cannot open once the others have drained. Each lapse is twice as long | 37,000 s | 10,900 s |
 | A new leader forgot that the site has requests, read before it knew the backlogs, and took a failing campaign's probes for work that frees room | It finds the last request in the catalog, books nothing for half a second while backlogs are unknown, and counts probes as backlog | 12 of 200 seeds | 4 without the probes, and 1 with them |
+| A sweep stops at the first task that the guard refuses, and only a new leader tried every half-read one | The leader tries them whenever nothing moves | that last seed | it passes |
 
 The bad weeks kept their pace. Each figure is one run of the bad week alone, under the referee, with no violation. They cover the first four rows.
 
@@ -40,6 +41,5 @@ The bad weeks kept their pace. Each figure is one run of the bad week alone, und
 | Two chains beside 80 scattered requests read 187 files in 1,000 s, against 156 in 0.5.0 and 370 alone | No. Each request's file stays, but the chains could use the rest better. The requests end after 4,000 to 4,500 s, against 3,000 in 0.5.0 |
 | An urgent newcomer shares 80 scattered files with a chain, in a buffer of 60 | In part. Each file leaves a pin until the chain closes the gap beside it. It ends after 243 of the chain's 399 tasks, against 358 in 0.5.0 |
 | An urgent task needs over half the buffer, beside early reads | No. Early reads may take 40% of the cap before it comes. It then waits for the older campaign's end, as in 0.5.0 |
-| A failover frees a half-read task (seed 20141) | No. Sweeps stop at the first task that the guard refuses, and a new leader tries every half-read one |
 
 Two listed stalls did not show. Unshared tasks ran in six scenes where hung, slow or held tasks came to hold nine tenths of the buffer. Campaigns that a sharer bars have no reserve.

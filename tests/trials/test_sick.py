@@ -5,7 +5,6 @@ from collections import Counter
 import pytest
 
 from carousel.client.waiting import behind_held
-from tests.support.expected_failures import known
 from tests.trials.sick import SickSite
 
 
@@ -40,10 +39,7 @@ def test_no_work_waits_for_a_failover_because_the_buffer_was_once_full():
     assert SickSite(2220).run()["failovers at rest"]
 
 
-MISSED = pytest.param(20141, marks=known("journal/bugs/failover-forgets-the-breaker.md"))
-
-
-@pytest.mark.parametrize("seed", [3333, 3540, 20019, 20039, 20061, 20068, MISSED])
+@pytest.mark.parametrize("seed", [3333, 3540, 20019, 20039, 20061, 20068, 20141])
 def test_a_new_leader_reads_no_further_file_of_half_read_tasks_that_cannot_go_on(seed):
     SickSite(seed).run()
 

@@ -595,6 +595,7 @@ class Steering(Guarded):
                 self.room.open(need, task, need, as_guest=False)
                 self._context.wake(now)
                 return
+        self._half_read = None  # a sweep stops at its first refusal, so those are tried again
 
     def _sure_tasks(self) -> Iterator[tuple[Need, int]]:
         """Yield the line's first task, and then the first of each other campaign that can run."""
