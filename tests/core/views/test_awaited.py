@@ -332,6 +332,7 @@ def reasons_beside_a_healthy_chain(requests: int, files: int, width: int):
     for number in range(requests):
         site.offer(f"r{number}", groups(draw.sample(range(3_000), files), width))
     site.wait(2_500)
+    site.until(lambda: not site.engine.scheduler.steering.frozen, within_s=500)  # a drain ends
     return [row.why for row in site.status().campaigns if row.why.blockers]
 
 
