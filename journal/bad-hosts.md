@@ -1,5 +1,7 @@
 # Most hosts fail everything
 
+[Blame from evidence](blame-from-evidence.md) has replaced these rules. Their last commit is bd9fe429.
+
 **Problem.** With four hosts of five failing each task at once, 2 of 24 tasks had committed when `wait` gave up. Failures are quick and successes slow,
 so the bad hosts tripped the campaign's breaker before the sound one could speak. Each trip and each closing lifted all bars, so it tripped again.
 

@@ -1,6 +1,6 @@
 # A campaign's last tasks spend all their retries on a host that has just broken
 
-**Open.** Found by a model tester, on real processes. 0.4.0 has it too.
+**Fixed** by [blame from evidence](../blame-from-evidence.md). Found by a model tester, on real processes. 0.4.0 has it too.
 
 **How it showed.** One of two hosts broke while the other ran a long task. The last two tasks failed there four times each, and were held with no appeal. `retry` runs them again.
 
@@ -16,4 +16,4 @@ With [a fourth cure](two-bad-hosts-pass-task-by-idle-good-one.md), 544 tests of 
 A second model tester then broke it, with no bad host at all. Two bad files at a campaign's end waited for an appeal that was never placed, since a neighbour with `cores = 1` refilled each slot of the other host.
 There was no alarm. Without this cure they are held in 10 s, so it was dropped.
 
-**Test.** `tests/core/tasks/test_blame_last_success.py` has an expected failure.
+**Test.** `tests/core/tasks/test_blame_last_success.py` has the scene, and `test_blame_mixes.py` has the neighbour.

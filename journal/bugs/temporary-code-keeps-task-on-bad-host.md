@@ -24,4 +24,4 @@ On real processes 40 tasks took 41 s, where 32 had run after 102 s.
 **Left.** A task returns to a bad host in its two free setbacks, and after that wait. A host that has recovered looks the same until it is tried. To wait without end would leave all tasks to one host after an outage,
 and to avoid every host in the free setbacks was tried and undone: a task then waited for a busy host beside two idle ones.
 
-**Test.** `test_a_task_that_bad_hosts_set_back_waits_a_while_for_the_busy_sound_one`, and the one after it. `test_a_temporary_code_on_bad_hosts_soon_brings_a_task_to_the_sound_one` has the expected failure. Its first form was landed as an expected failure, though it passed: the tasks came from tape one by one.
+**Test.** `test_a_task_that_bad_hosts_set_back_waits_a_while_for_the_busy_sound_one`, and the one after it. `test_a_temporary_code_on_bad_hosts_soon_brings_a_task_to_the_sound_one` passes with 24 tasks since the wait became [a reservation](../blame-from-evidence.md). Its first form was landed as an expected failure, though it passed: the tasks came from tape one by one.

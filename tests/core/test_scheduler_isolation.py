@@ -57,9 +57,13 @@ def test_a_final_exit_code_holds_a_task_whose_duplicate_has_failed_otherwise():
     site.submit("all", each(range(40)), seconds, final_exit_codes=[42], retries=5)
     site.until(lambda: sum(run.attempt.task == 10 for run in site.runs) == 2)
     first, twin = (run for run in site.runs if run.attempt.task == 10)
-    queue = site.engine.scheduler.queues.all[0]
-    site.until(lambda: queue.breaker.won > first.attempt.attempt)
-    assert queue.breaker.won < twin.attempt.attempt
+    campaign = site.catalog.campaign("all")
+
+    def latest_success() -> int:
+        return campaign.attempt[campaign.state == TaskState.COMMITTED].max()
+
+    site.until(lambda: latest_success() > first.attempt.attempt)
+    assert latest_success() < twin.attempt.attempt
     for run, code in (twin, 1), (first, 42):
         del run.worker.running[run.attempt.attempt]
         ended = Ended(run.attempt.attempt, 0, 10, 1, 50, "failed", f"exit {code}", exit_code=code)

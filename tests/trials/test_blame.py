@@ -4,15 +4,11 @@ from collections import Counter
 
 import pytest
 
-from carousel.core.tasks.breaker import Breaker
-from carousel.core.tasks.workforce import Workforce
-from tests.support.expected_failures import known
+from carousel.core.tasks import verdicts
 from tests.trials.blame import RULE, BlameTrial
 from tests.trials.checks import Violation
 
 CATCHING_SEED, MAX_SEEDS = 15, 150
-BROKEN_HOST = known("journal/bugs/broken-host-is-still-believed.md")
-NEW_LEADER = known("journal/bugs/new-leader-holds-sound-task.md")
 
 
 def false_hold(seed: int) -> str:
@@ -33,26 +29,15 @@ def test_bad_hosts_get_no_sound_task_held_and_bad_tasks_are_held(first):
     assert seen["bad tasks held"]
 
 
-def test_the_rule_catches_blame_with_no_appeals_spared_hosts_or_invitations(monkeypatch):
+def test_the_rule_catches_blame_that_tries_no_further_host(monkeypatch):
     """The other seeds are searched only if the remembered seed no longer meets the case."""
     with monkeypatch.context() as patch:
-        patch.setattr(Workforce, "fit_for_appeals", lambda *_: [])
-        patch.setattr(Workforce, "has_untried_host", lambda *_: False)
-        patch.setattr(Breaker, "spare", lambda *_: None)
+        patch.setattr(verdicts, "_hosts_to_try", lambda *_: ())
         seed = next(filter(false_hold, [CATCHING_SEED, *range(MAX_SEEDS)]), None)
     assert seed is not None
     assert not false_hold(seed), "the seed fails without the bug too"
 
 
-@pytest.mark.parametrize(
-    "seed",
-    [
-        pytest.param(431, marks=known("journal/bugs/retries-all-on-one-host.md")),
-        *(pytest.param(seed, marks=BROKEN_HOST) for seed in (226, 262, 324)),
-        pytest.param(257, marks=NEW_LEADER),
-        317,  # these no longer meet that bug, which depends on the order of the reads
-        366,
-    ],
-)
+@pytest.mark.parametrize("seed", [226, 257, 262, 317, 324, 366, 431])
 def test_seeds_that_have_had_a_sound_task_held(seed):
     assert not false_hold(seed)

@@ -185,7 +185,7 @@ def _workforce(workforce: Workforce, queues: TaskQueues) -> None:
     _same(
         "loads of campaigns", {q.id: q.load for q in queues.all.existing() if q.load}, dict(loads)
     )
-    hosts = {name: host.workers for name, host in workforce.hosts.items() if host.workers}
+    hosts = {name: len(host.workers) for name, host in workforce.hosts.items() if host.workers}
     _same("workers by host", hosts, dict(Counter(worker.host.name for worker in workers)))
     held = {run for worker in workers for run in worker.runs.values()}
     listed_runs = {

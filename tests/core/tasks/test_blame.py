@@ -5,8 +5,7 @@ from functools import partial
 import pytest
 
 from carousel.core.tasks.attempts import QUICK_FAILURE_S
-from carousel.core.tasks.breaker import MAX_PARDONS
-from carousel.core.tasks.workforce import MOST_HOSTS_TRIED
+from carousel.core.tasks.verdicts import MOST_HOSTS_ASKED, MOST_HOSTS_TRIED
 from carousel.sim import workers
 from tests.support.expected_failures import known
 from tests.support.failing_pilots import fail_at_once, starts
@@ -126,7 +125,7 @@ def test_many_failing_requests_on_an_idle_site_are_all_held(
     site.until(lambda: len(site.replies) == requests)
     site.until(lambda: not any(it.facts.counts[0] for it in site.catalog.campaigns), 5_000)
     assert {row.state for row in site.status().campaigns} == {"held"}
-    assert max(site.fates.values()) <= 1 + retries + MAX_PARDONS + MOST_HOSTS_TRIED
+    assert max(site.fates.values()) <= 1 + retries + MOST_HOSTS_ASKED
 
 
 @pytest.mark.parametrize("retries", [0, 3])
@@ -185,7 +184,7 @@ def test_requests_with_a_final_code_on_a_new_host_are_held_beside_a_busy_one(mon
     assert [site.status(f"r{file}").held for file in range(7)] == [1] * 7
 
 
-@pytest.mark.parametrize("tasks", [4, pytest.param(24, marks=known("it waits for no busy host"))])
+@pytest.mark.parametrize("tasks", [4, 24])
 def test_a_temporary_code_on_bad_hosts_soon_brings_a_task_to_the_sound_one(monkeypatch, tasks):
     ended = workers.Ended
     monkeypatch.setattr(workers, "Ended", lambda *fields: ended(*fields, exit_code=75))
@@ -246,7 +245,6 @@ def test_a_host_that_urgent_work_keeps_busy_still_gets_its_one_probe(seconds):
     assert site.status("map").committed and site.status("urgent").ready
 
 
-@known("journal/bugs/busy-neighbour-lets-bad-hosts-cancel-a-map.md")
 def test_so_does_one_that_another_owners_work_keeps_busy():
     site = Site(tidy(40), shares=(200, 200, 200), pools={"grid": (1, 4), "spare": (2, 2)})
     for worker in site.nodes.workers[1:]:

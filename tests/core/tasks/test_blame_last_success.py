@@ -2,14 +2,11 @@
 
 import pytest
 
-from tests.support.expected_failures import known
 from tests.support.failing_pilots import fail_at_once
 from tests.support.scheduler import FOR_GOOD, Site, each, tidy
 
 
-@pytest.mark.parametrize(
-    "are_sound", [pytest.param(True, marks=known("journal/bugs/retries-all-on-one-host.md")), False]
-)
+@pytest.mark.parametrize("are_sound", [True, False])
 def test_the_last_tasks_are_held_only_once_the_busy_good_host_has_tried_them(are_sound):
     site = Site(tidy(6), pools={"grid": (2, 1)})
     fails = {} if are_sound else {4: FOR_GOOD, 5: FOR_GOOD}

@@ -13,6 +13,7 @@ from carousel.core.peers import domains
 from carousel.core.peers.shortage import shortage, ways_around
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.blame import BREAKER_TASKS, QUICK_PROBES
+from carousel.core.tasks.verdicts import CampaignState
 from carousel.protocol import excuses
 from carousel.units import count, size
 
@@ -28,6 +29,10 @@ def by_retries(look: Look, queue: TaskQueue) -> Block | None:
         no_worker = None if queue.slots else _no_worker(look, queue).why().message
         message = alarm.message.removeprefix(f"{alarm.subject}: ")
         return kinds.OUTLASTING(name, no_worker=no_worker, message=message, cures=[*alarm.commands])
+    if not queue.at_work and queue.reserved:
+        hosts = {worker.host.name for its in queue.reserved.values() for worker in its.workers}
+        named = ", ".join(sorted(hosts)[:MAX_BLOCKERS])
+        return kinds.OTHER_HOST(name, tasks=len(queue.reserved), hosts=named)
     paused = [rest.until for task, rest in queue.resting.items() if task not in queue.outlasting]
     if all_rest and paused and queue.slots:
         return kinds.RESTING(name, tasks=len(paused), due_s=min(paused) - look.now)
@@ -39,7 +44,7 @@ def by_breaker(look: Look, queue: TaskQueue) -> Block | None:
     if not (queue.failing and (queue.slots or breaker.failure_s is not None)):
         return None
     untried = queue.has_ready_besides(breaker.failed) or gets_more_files(look.of, queue)
-    awaits_host = queue.at_work and look.of.workforce.has_untried_host(queue)
+    awaits_host = queue.at_work and breaker.state is CampaignState.UNTRIED
     probes = {
         "probing": queue.probing
         or awaits_host

@@ -115,6 +115,12 @@ RESTING = Kind(
     "{tasks:#task} will be tried again after a pause, the first in {due_s:time}",
     [_FAILURES],
 )
+OTHER_HOST = Kind(
+    "slots",
+    "{tasks:#task} failed only on hosts that may be at fault, and will get the next free slot on "
+    "{hosts}",
+    [_FAILURES],
+)
 OUTLASTING = Lasting("slots", "[{no_worker}; ]{message}", [_CURES])
 USUAL_LIST = Kind(
     "slots",

@@ -10,6 +10,7 @@ from carousel.core.catalog.groups import Groups
 from carousel.core.catalog.hooks import Hooks
 from carousel.core.catalog.node import Node
 from carousel.core.catalog.people import People
+from carousel.core.catalog.suspicion import Evidence
 from carousel.protocol import levels
 
 
@@ -62,6 +63,7 @@ class SiteFacts(msgspec.Struct):
     member_index: list[r.MembersIndexed] = []  # the latest last, each blob once
     level: int = 1  # as in the latest LevelRaised
     refused_failures: dict[str, dict[int, None]] = {}  # for each, the files: see FailuresRefused
+    evidence: dict[int, Evidence] = {}  # by campaign, of those that have not ended
 
     def note_refusal(self, record: r.FailuresRefused) -> None:
         for name in record.failures:
@@ -125,3 +127,22 @@ class SiteFacts(msgspec.Struct):
                 self.spells[campaign] = spell
             else:
                 del self.spells[campaign]
+                self.evidence_of(campaign).end_spell()
+        for campaign in record.mended:
+            self.evidence_of(campaign).failures.clear()
+
+    def evidence_of(self, campaign: int) -> Evidence:
+        return self.evidence.get(campaign) or Evidence()
+
+    def note_successes(self, record: r.Committed) -> None:
+        table = self.evidence
+        for result, host in zip(record.results, record.hosts, strict=False):
+            its = table.get(result.campaign) or table.setdefault(result.campaign, Evidence())
+            if (attempt := result.attempt) > its.latest:
+                its.latest, its.latest_host, its.successes[host] = attempt, host, attempt
+            elif attempt > its.successes.get(host, 0):
+                its.successes[host] = attempt
+
+    def note_loss(self, failure: r.Failure) -> None:
+        its = self.evidence.setdefault(failure.campaign, Evidence())
+        its.note_loss(failure.host, failure.task, failure.attempt)

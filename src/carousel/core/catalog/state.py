@@ -173,6 +173,7 @@ class Catalog:
             campaign = self.campaigns[number]
             if ended := campaign.ended:
                 self.sealing.ended(campaign)
+                self.site.evidence.pop(number, None)
             _set_or_clear(self.unfinished, number, None if ended else campaign)
             _set_or_clear(
                 self.half_redone, number, campaign if campaign.facts.half_redone else None
@@ -548,6 +549,7 @@ class Catalog:
         by_campaign: defaultdict[int, list[Result]] = defaultdict(list)
         for result in record.results:
             by_campaign[result.campaign].append(result)
+        self.site.note_successes(record)
         unclaimed: list[int] = []
         for number, results in by_campaign.items():
             campaign = self.campaigns[number]
@@ -608,6 +610,8 @@ class Catalog:
         for failure in record.failures:
             campaign, task = self.campaigns[failure.campaign], failure.task
             campaign.facts.failures += 1
+            if failure.is_loss:
+                self.site.note_loss(failure)
             if failure.exceeded:
                 memory, time = campaign.facts.shortfalls.get(task, (0, 0))
                 lacked_time = failure.exceeded == "time"

@@ -5,6 +5,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from enum import IntEnum, auto
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -12,7 +13,7 @@ import numpy as np
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.suspicion import Spell
+from carousel.core.catalog.suspicion import HostState, Spell
 from carousel.core.durations import Durations
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import Presence
@@ -20,6 +21,7 @@ from carousel.core.tasks.backlog import Backlog
 from carousel.core.tasks.breaker import Breaker
 from carousel.core.tasks.overflow import Entry
 from carousel.core.tasks.runtimes import MIN_SAMPLES, RunTimes
+from carousel.core.tasks.verdicts import CampaignState
 from carousel.protocol.commands import is_external
 from carousel.protocol.worker import Input, Resources, WorkerHello, lease_pool
 
@@ -30,7 +32,7 @@ FRESH_FRACTION = (
     0.9  # unless the pilot has this much of its life ahead, and so no like one has more
 )
 MAX_GROWTHS = 20
-QUICK_FAILURE_S = 60  # a host that lacks something fails so soon, and another try costs little
+QUICK_FAILURE_S = 60  # a host that lacks something fails an attempt so soon
 PATIENCE = 4  # times as long as the slowest that is known, for a task or for a mount and a read
 NOT_STARTED = -math.inf
 # A change to one of these settings cannot mend a failure.
@@ -53,6 +55,13 @@ class StartLimit(IntEnum):
     GROUP = auto()  # its group's outputs fill their part of the output area
     MAX_RUNNING = auto()
     NEW_LEADER = auto()  # its attempts must be counted, and some workers have yet to come back
+
+
+class Reservation(NamedTuple):
+    """The next free slot on one of these workers is wanted. See `reservations.py`."""
+
+    since: float
+    workers: list["Worker"]
 
 
 class TaskQueue(Backlog):
@@ -83,7 +92,7 @@ class TaskQueue(Backlog):
         self.tries: dict[int, int] = {}  # task: attempts that have started and are over
         self.deaths: dict[int, int] = {}  # task: workers that have died while they ran it
         self.failed_before = False  # under an earlier leader, and it has not been mended since
-        self.appeals: dict[int, None] = {}  # parked tasks that wait for a host that works
+        self.reserved: dict[int | None, Reservation] = {}  # by task; None for a probe
         # Set while results wait for a second host. The campaign then gets the next slot that is
         # free on one, and this is called with that attempt.
         self.on_second_host: Callable[[Run], None] | None = None
@@ -209,8 +218,8 @@ class TaskQueue(Backlog):
 
     @property
     def only_probed(self) -> bool:
-        """Its breaker has tripped, and spares no host."""
-        return self.breaker.tripped and not self.breaker.spared
+        """Its breaker has tripped, and no host that has not failed is at work for it."""
+        return self.breaker.tripped and self.breaker.state is not CampaignState.PARTLY
 
     @property
     def failing(self) -> bool:
@@ -321,14 +330,23 @@ class TaskQueue(Backlog):
 
 
 class Host:
-    __slots__ = ("assigned", "barred", "bars", "breaker", "name", "workers")
+    """A machine, and its results with all campaigns. The catalog has those with each campaign."""
+
+    __slots__ = ("barred", "bars", "failing_from", "name", "strikes", "won", "workers")
 
     def __init__(self, name: str) -> None:
         self.name = name
-        self.workers = self.assigned = 0
-        self.breaker = Breaker()
+        self.workers: dict[Worker, None] = {}
+        self.won = 0  # its latest attempt that succeeded
+        self.strikes: list[int] = []  # attempts on which a task failed for the first time
+        self.failing_from = 0  # the next attempt, when it was last barred
         self.barred: dict[int, float] = {}  # campaign: until when it gets none of its tasks
         self.bars: dict[int, float] = {}  # campaign: its last bar in this bad spell, in run times
+
+    @property
+    def is_failing(self) -> bool:
+        """Whether it has been barred, and has not succeeded since with any campaign."""
+        return self.won < self.failing_from
 
     @property
     def is_quarantined(self) -> bool:
@@ -364,14 +382,15 @@ class Pool:
 
 class Worker:
     __slots__ = (
-        "deadline", "detour", "extra", "heard_at", "host", "joined_at", "leaving", "left_at",
-        "load", "most", "name", "payloads", "polled_at", "pool", "presence", "release",
+        "deadline", "detour", "extra", "heard_at", "host", "is_reserved", "joined_at", "leaving",
+        "left_at", "load", "most", "name", "payloads", "polled_at", "pool", "presence", "release",
         "resources", "runs", "slots", "taken", "top_up_at", "usable",
     )  # fmt: skip
 
     def __init__(self, hello: WorkerHello, host: Host, pool: Pool, presence: Presence) -> None:
         self.name, self.host, self.pool = hello.worker, host, pool
         self.slots, self.resources, self.release = hello.slots, hello.resources, hello.release
+        self.is_reserved = False  # a reservation wants its next free slot
         self.widen(0)
         self.presence = presence
         self.leaving = False
@@ -398,6 +417,8 @@ class Worker:
         self.most = self.slots + waiting + extra
         # Waiting attempts are topped up once some are used, so that one message carries several.
         self.top_up_at = self.slots + waiting // 2 + extra - extra // 4
+        if self.is_reserved:
+            self.top_up_at = self.slots - 1
 
     def on_its_way(self, now: float) -> bool:
         """Whether its link explains why nothing is heard of its attempts."""
@@ -406,20 +427,23 @@ class Worker:
 
     def suits(self, queue: TaskQueue, now: float) -> bool:
         """Whether it could take one of the queue's tasks if it had nothing else to do."""
-        if self.host.barred and queue.id in self.host.barred:
-            return False
+        return not (self.host.barred and queue.id in self.host.barred) and self.fits(queue, now)
+
+    def fits(self, queue: TaskQueue, now: float) -> bool:
+        """Whether it has the time and the resources for the queue's tasks."""
         if not self.lasts(queue.times.typical_s or 0, now):
             return False
         return not queue.has_needs or self.has(queue.needs)
 
-    def works(self, queue: TaskQueue, now: float) -> bool:
-        """Whether a success on its host, or a lasting attempt of another queue, speaks for it."""
-        if self.host.breaker.is_failing:
-            return False
-        return bool(self.host.breaker.won) or any(
+    def state_elsewhere(self, queue: TaskQueue, now: float) -> HostState:
+        """A success on its host, or a lasting attempt of another queue, shows that it works."""
+        if self.host.is_failing:
+            return HostState.BAD
+        works = self.host.won or any(
             run.queue is not queue and NOT_STARTED < run.started < now - QUICK_FAILURE_S
             for run in self.runs.values()
         )
+        return HostState.WORKS if works else HostState.UNKNOWN
 
     def lasts(self, seconds: float, now: float) -> bool:
         """Whether it should be given a task that takes so long, or somewhat longer."""
@@ -484,24 +508,23 @@ class Worker:
         """Enter an attempt of each task in the books, with ids that rise from `attempt`."""
         if not entries:
             return
-        host, holdings, own, runs = self.host, self.pool.holdings, self.runs, queue.runs
+        holdings, own, runs = self.pool.holdings, self.runs, queue.runs
         group, owner = holdings[queue.parties[0]], holdings[queue.parties[1]]
-        serial, host_serial, suspect = queue.assigned, host.assigned, queue.suspect_at
+        serial, suspect = queue.assigned, queue.suspect_at
         output_bytes = queue.output_bytes
         for _, task, size in entries:
             run = own[attempt] = Run(
-                attempt, queue, task, size, self, serial, host_serial, group, owner, output_bytes
+                attempt, queue, task, size, self, serial, group, owner, output_bytes
             )
             runs[task] = (*runs[task], run) if task in runs else (run,)
             if not suspect[task]:
                 serial += 1
-            host_serial += 1
             attempt += 1
             if queue.has_needs:
                 is_grown = task in queue.campaign.facts.shortfalls
                 run.needs = queue.grown(task)[0] if is_grown else queue.needs
                 self.count(run.needs, 1)
-        queue.assigned, host.assigned, count = serial, host_serial, len(entries)
+        queue.assigned, count = serial, len(entries)
         self.load += count
         queue.load += count
         for limit in queue.limits:
@@ -524,14 +547,13 @@ class Run(msgspec.Struct, eq=False):
     input_bytes: int
     worker: Worker
     serial: int  # how many of the queue's attempts came before it
-    host_serial: int  # and of the host's
     group: Holding  # these two are the queue's, as they were when it was assigned
     owner: Holding
     output_bytes: int  # as expected
     started: float = NOT_STARTED
     in_slot: bool = True
     awaits_list: bool = False  # its result waits for the revision's usual list
-    is_appeal: bool = False  # its host was chosen for being known to work
+    is_placed: bool = False  # its host was chosen, so it is not moved
     needs: Resources | None = None  # as they were when it was assigned
     kept_since: float = math.inf  # if it fills a gap: since when its worker has been kept
     cramped_since: float = math.inf  # if its output waits for room

@@ -51,7 +51,6 @@ class Backlog:
         self.ready: deque[Entry] = deque()
         self.overflow = Overflow()  # what follows `ready`, which is never empty unless this is
         self.again: deque[tuple[int, int, tuple[str, ...]]] = deque()  # task, bytes, hosts to avoid
-        self.choosy_until: dict[int, float] = {}  # by task: how long it may wait for a better host
         self.bulk: deque[Ints] = deque()  # ready too, and yet to be listed one by one
         self.ready_bytes = 0  # summed over `ready`, `overflow` and `again`
         # How many `take` has given in this step, and how many of the next are prefetched.
@@ -194,20 +193,9 @@ class Backlog:
     def latest_retry_first(self) -> None:
         self.again.rotate()
 
-    def be_choosy(self, task: int, until: float) -> None:
-        self.choosy_until[task] = until
-
-    def retry_anywhere(self, now: float, proven: Collection[str]) -> None:
-        """The retries have waited long enough for another host. Those that are still choosy keep
-        off the hosts that are not `proven`, if any is, and go behind the others.
-        """
-        self.choosy_until = {task: end for task, end in self.choosy_until.items() if now < end}
-        choosy = self.choosy_until if proven else ()
-        again = [
-            (task, size, tuple(x for x in avoid if task in choosy and x not in proven))
-            for task, size, avoid in self.again
-        ]
-        self.again = deque(sorted(again, key=lambda entry: bool(entry[2])))
+    def retry_anywhere(self) -> None:
+        """The retries have waited long enough for another host."""
+        self.again = deque((task, size, ()) for task, size, _ in self.again)
 
     def probe_first(self, failed: Collection[int], scout: int | None = None) -> None:
         """Put a task that has not failed at the head, and one that lies far from the last probe's.

@@ -1,56 +1,55 @@
 """Whose fault a failed attempt was: the task's, the release's or the host's.
 
-Only the first uses a retry, and it is not known at once. A failure is charged to its task when a
-later attempt of its campaign has succeeded and its host is known to work. Until then the task is
-tried again only as often as it could be if every such failure were charged.
+Only the first uses a retry, and it is not known at once. This module records the evidence, and
+carries out what `verdicts.py` concludes from it. Until a task's failures are judged, the task is
+tried only as often as it could be if all were charged. Then it is parked.
 
-After a run of bad files there may be no later attempt. So a task that failed both before and after
-the success of a scout (see recall/scouts.py) is charged too.
-
-Bad hosts fail faster than sound ones succeed, and so can trip a campaign's breaker. That stops no
-host which is running its tasks and has not failed. Afterwards the hosts that failed are doubted
-until they succeed, and cannot trip it again. A task that has failed only on hosts that keep failing
-is not given up. It gets an appeal: one more attempt, on a host that is known to work. If its
-campaign has had no success, and it fails quickly, it is tried on a few hosts that have not failed.
-Bad tasks can also make every host seem bad, so a host is blamed for one task only a few times.
-
-What is not yet charged goes into the log too. A new leader knows nothing of the hosts, so it takes
-such failures up only once their task has failed again. It keeps a campaign's breaker tripped, or it
-would read for that campaign as for a healthy one.
+After a run of bad files there may be no later success. So a task that failed both before and after
+the success of a scout (see recall/steering/scouts.py) is judged without one.
 """
 
 import math
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
-from functools import cache
+from functools import cache, partial
+from itertools import islice
 
 import numpy as np
+from msgspec.structs import replace
 
 from carousel.backoff import Backoff
 from carousel.core.buffer.moves import Mover
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.suspicion import NONE, Spell, Suspicion, Uncharged
-from carousel.core.context import Context
-from carousel.core.tasks.attempts import (
-    FRESH_FRACTION,
-    NOT_STARTED,
-    QUICK_FAILURE_S,
-    Host,
-    Run,
-    TaskQueue,
+from carousel.core.catalog.suspicion import (
+    MOST_LOSSES,
+    NONE,
+    Evidence,
+    HostState,
+    Spell,
+    Suspicion,
+    Uncharged,
 )
-from carousel.core.tasks.breaker import Strike
+from carousel.core.context import Context
+from carousel.core.tasks.attempts import FRESH_FRACTION, NOT_STARTED, Host, Run, TaskQueue, Worker
+from carousel.core.tasks.breaker import Breaker, Strike
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import WIDE_READERS
 from carousel.core.tasks.retries import Retries
 from carousel.core.tasks.suspects import SUSPECT_DEATHS
-from carousel.core.tasks.workforce import MOST_HOSTS_TRIED, Workforce
+from carousel.core.tasks.verdicts import (
+    MOST_HOSTS_ASKED,
+    CampaignState,
+    Case,
+    Verdict,
+    campaign_state,
+    host_state,
+    task_verdict,
+)
+from carousel.core.tasks.workforce import Workforce
 from carousel.protocol.worker import Ended
 from carousel.units import duration
 
 BREAKER_TASKS = 8  # so many tasks failing in a row trip a campaign's breaker
-BAR_TASKS = 4  # so many failing in a row on one host bar it from their campaign
 MAX_DEATHS = 5  # of workers, while they ran one task
 MAX_OUTLASTED = 5  # workers that left before one task had finished
 SUSPECT_OUTLASTED = 3  # fewer may be chance, unless a worker's whole life was too short
@@ -58,6 +57,7 @@ QUICK_PROBES = 16  # the first probes follow each other without a pause
 # Pauses between probes, and bars, start at one run time and double up to these many.
 MAX_PROBE_RUNS = 4
 MAX_BAR_RUNS = 64
+MAX_STRIKES = 1_024  # that are kept for one host
 # Or, for probes, to this share of the time that the campaign has been failing. Probes then thin
 # out for ever, and a cure goes unnoticed for little of the time that was lost anyway.
 PROBE_AGE_FRACTION = 1 / 64
@@ -69,59 +69,57 @@ DIED_ADVICE = (
     "takes too much memory or disk: see its log, and raise the campaign's `memory` or `scratch`"
 )
 
-
-@dataclass(slots=True)
-class Doubt:
-    attempt: int
-    host: Host
-    at: float
-    cause: str
-    final: bool = False  # by its exit code: if it is the task's own doing, no retry will help
-    is_appeal: bool = False  # on a host that was known to work
-    is_quick: bool = False
-    is_weak: bool = False  # its host was failing everything, or nothing spoke for it
+Ranked = list[tuple[Worker, HostState]]
 
 
 class Blame:
     def __init__(self, context: Context, queues: TaskQueues, mover: Mover) -> None:
         self._context, self._queues, self._mover = context, queues, mover
         self.workforce = Workforce(context, queues, self._ended, self._died)
+        self.retries = Retries(context, queues, self.workforce)
         self._gets_no_reads: Callable[[TaskQueue], bool] = lambda queue: False
-        self.doubts: dict[int, dict[int, list[Doubt]]] = {}  # by campaign, then by task
-        self._failures: list[r.Failure] = []
+        self._uncharged: dict[int, dict[int, tuple[Uncharged, ...]]] = {}  # by campaign and task
+        self._failures: list[r.Failure] = []  # yet to be recorded
+        self._judgements: list[Callable[[], None]] = []  # that follow the record of those
         self._hopeless: list[tuple[TaskQueue, int, str]] = []  # tasks to give up, and why
-        self.retries = Retries(context, queues)
-        self._inherited: dict[int, dict[int, tuple[Uncharged, ...]]] = {}  # like `doubts`
         self._unrecorded: set[tuple[int, int]] = set()  # tasks whose suspicion may have changed
-        for campaign, tasks in context.catalog.site.suspicions.items():
+        self._mended: list[int] = []  # campaigns, yet to be recorded
+        site, unfinished = context.catalog.site, context.catalog.unfinished
+        for campaign, tasks in site.suspicions.items():
             self._recheck(campaign)
-            if campaign in context.catalog.unfinished:
-                self._inherited[campaign] = {task: its.failures for task, its in tasks.items()}
-                queues.all[campaign].deaths |= {t: x.deaths for t, x in tasks.items() if x.deaths}
-        for campaign, spell in context.catalog.site.spells.items():
-            if campaign in context.catalog.unfinished:
-                self._resume_spell(queues.all[campaign], spell)
+            if campaign in unfinished and unfinished[campaign].active:
+                self._load(queues.all[campaign], tasks)
+        for campaign, spell in site.spells.items():
+            if campaign in unfinished:
+                self._begin_spell(queues.all[campaign], spell, 0).seeks_tasks = True
 
-    def _resume_spell(self, queue: TaskQueue, spell: Spell) -> None:
-        if spell.scout is not None and queue.campaign.state_at[spell.scout] == TaskState.COMMITTED:
-            return
-        breaker = queue.breaker
-        breaker.set(tripped=True, next_attempt=spell.trust_from)
-        breaker.spell, breaker.quick_probes, breaker.seeks_tasks = spell, QUICK_PROBES, True
-        breaker.pause_s = self._run_s(queue)
-        breaker.probe_at = breaker.tripped_at = self._context.now
+    def _load(self, queue: TaskQueue, tasks: dict[int, Suspicion]) -> None:
+        queue.deaths |= {task: its.deaths for task, its in tasks.items() if its.deaths}
+        for task, its in tasks.items():
+            if its.failures and not queue.campaign.state_at[task]:
+                self._uncharged.setdefault(queue.id, {})[task] = its.failures
+                queue.suspect_at[task] = True
+                if self._case(queue, task).is_out_of_tries:
+                    queue.park(task)
+
+    def _evidence(self, queue: TaskQueue) -> Evidence:
+        return self._context.catalog.site.evidence_of(queue.id)
+
+    def _case(self, queue: TaskQueue, task: int) -> Case:
+        failures, campaign = self._uncharged.get(queue.id, {}).get(task, ()), queue.campaign
+        return Case(failures, campaign.failures_at[task], campaign.spec.retries)
 
     @property
     def unsettled(self) -> bool:
         """Whether `review` has something to come back to."""
-        live = self._queues.running.values()
-        return bool(self.doubts) or any(
+        return any(
             queue.failing
             or queue.outlasting
+            or queue.parked
+            or queue.reserved
             or queue.breaker.accused
-            or queue.breaker.spared
-            or queue.appeals
-            for queue in live
+            or queue.breaker.at_work
+            for queue in self._queues.running.values()
         )
 
     def advance(self, *, tasks_known: bool) -> None:
@@ -129,47 +127,34 @@ class Blame:
         if self._failures:
             failures, self._failures = self._failures, []
             self._context.record(r.Failed(self._context.now, failures))
+        judgements, self._judgements = self._judgements, []
+        for judge in judgements:
+            judge()
         while self._hopeless:
             queue, task, reason = self._hopeless.pop()
             self._give_up(queue, [task], reason)
-        newcomers = self.workforce.take_newcomers()
-        for queue in list(self._queues.troubled.values()):
-            if tasks_known and queue.breaker.seeks_tasks:
-                queue.breaker.seeks_tasks = False
+        for queue in [queue for queue in self._queues.troubled.values() if queue.breaker.tripped]:
+            breaker = queue.breaker
+            if tasks_known and breaker.seeks_tasks:
+                breaker.seeks_tasks = False
                 self._queues.upset()
-            if newcomers and queue.breaker.tripped:
-                queue.breaker.spare(newcomers)
-                self._queues.upset()
-            if queue.breaker.tripped and queue.breaker.won >= queue.breaker.trust_from:
-                # If these were bad files, they must not trip the breaker again.
-                failed, scout = list(queue.breaker.failed), queue.breaker.scout
-                queue.breaker.doubted |= queue.breaker.failed_on
-                self._clear(queue)
-                queue.suspect[failed] = True
-                if scout is not None and queue.campaign.state_at[scout] == TaskState.COMMITTED:
-                    queue.breaker.accused = set(failed) - {scout}
+            has_success = self._evidence(queue).latest >= breaker.spell.trust_from
+            if has_success or self.workforce.changed:
+                self._judge_campaign(queue)
         self._record_suspicions()
         self._record_spells()
 
     def _record_spells(self) -> None:
-        known = self._context.catalog.site.spells
-        changes = {
-            campaign: spell
-            for campaign in (*known, *self._queues.troubled)
-            if (spell := self._spell(campaign)) != known.get(campaign)
-        }
-        if changes:
-            self._context.record(r.Suspected(self._context.now, [], changes))
-
-    def _spell(self, campaign: int) -> Spell | None:
-        """Return what the next leader is to go on with. That is nothing while a spared host may be
-        showing that the release works.
-        """
-        if campaign not in self._context.catalog.unfinished:
-            return None
-        queue = self._queues.all[campaign]
-        breaker = queue.breaker
-        return breaker.spell if breaker.is_failing and not (breaker.spared and queue.runs) else None
+        catalog = self._context.catalog
+        known, changes = catalog.site.spells, dict[int, Spell | None]()
+        for campaign in (*known, *self._queues.troubled):
+            breaker = self._queues.all[campaign].breaker if campaign in catalog.unfinished else None
+            spell = breaker.spell if breaker and breaker.tripped else None
+            if spell != known.get(campaign):
+                changes[campaign] = spell
+        if changes or self._mended:
+            mended, self._mended = self._mended, []
+            self._context.record(r.Suspected(self._context.now, [], changes, mended))
 
     def _recheck(self, campaign: int) -> None:
         """Note the tasks against which less may be held now. Deaths count while a task is open."""
@@ -198,37 +183,21 @@ class Blame:
         campaign = self._context.catalog.unfinished.get(number)
         if not (campaign and campaign.active) or campaign.state_at[task]:
             return NONE
-        doubts = self.doubts.get(number, {}).get(task, ())
-        failures = self._inherited.get(number, {}).get(task, ())
-        failures += tuple(Uncharged(it.host.name, it.is_quick, it.is_weak) for it in doubts)
+        failures = self._uncharged.get(number, {}).get(task, ())
         deaths = self._queues.all[number].deaths.get(task, 0)
         return Suspicion(failures, deaths, self.retries.outlasted(number, task))
-
-    def _revived(self, run: Run, cause: str) -> Iterator[Doubt]:
-        """Take up a task's failures under earlier leaders. They are judged with this attempt's."""
-        for old in self._inherited.get(run.queue.id, {}).pop(run.task, ()):
-            host = self.workforce.hosts.get(old.host) or Host(old.host)
-            if run.queue.id not in host.barred:
-                now = self._context.now
-                yield Doubt(
-                    run.attempt, host, now, cause, is_quick=old.is_quick, is_weak=old.is_weak
-                )
 
     def review(self, *, tape_idle: bool) -> None:
         """Let probes go, and charge the failures about which there is no doubt any more."""
         now = self._context.now
         self.retries.forget_closed()
-        for queue in self._queues.running.values():
-            breaker = queue.breaker
-            if breaker.accused:
+        for queue in list(self._queues.running.values()):
+            if queue.breaker.accused:
                 self._review_accused(queue)
-            if breaker.spared:
-                breaker.spared &= self._busy_hosts(queue)
-                if not breaker.spared:
-                    self._queues.upset()
-            breaker.invites = queue.failing and self._lacks_a_second_opinion(queue)
-            if breaker.invites:
-                breaker.invited_from = min(breaker.invited_from, self._context.next_id)
+            if queue.breaker.tripped:
+                self._find_hosts_at_work(queue)
+                self._judge_campaign(queue)
+            breaker = queue.breaker
             if breaker.tripped and now >= breaker.probe_at:
                 breaker.probes, breaker.probe_at = 1, now + breaker.pause_s
                 most_s = max(
@@ -237,36 +206,67 @@ class Blame:
                     PROBE_AGE_FRACTION * (now - breaker.tripped_at),
                 )
                 breaker.pause_s = Backoff(0, most_s).following(breaker.pause_s)
-        for campaign in list(self.doubts):
-            queue = self._queues.all[campaign]
-            self._charge(queue, final=self._nothing_to_learn(queue, tape_idle))
+        for queue in [self._queues.all[campaign] for campaign in self._uncharged]:
+            self._judge_tasks(queue, is_last_word=self._nothing_to_learn(queue, tape_idle))
         for campaign in self._context.catalog.site.suspicions:
             self._recheck(campaign)
         self._record_suspicions()
 
-    def _lacks_a_second_opinion(self, queue: TaskQueue) -> bool:
-        """Idle hosts take every probe, and may be idle just because they are bad."""
-        hosts = {run.worker.host.name for runs in queue.runs.values() for run in runs}
-        return hosts <= queue.breaker.tried_on and self.workforce.has_untried_host(queue)
+    def _find_hosts_at_work(self, queue: TaskQueue) -> None:
+        """Find the hosts that ran a campaign as it tripped, or run it after a success there.
 
-    def _busy_hosts(self, queue: TaskQueue) -> set[str]:
-        """Return the hosts that hold one of its attempts, other than one that seems to hang.
-
-        The host of its last success counts too while it is only waiting for the next.
+        The host of its latest success counts too while it only waits for the next task.
         """
-        now, won_on, pools = self._context.now, queue.breaker.won_on, self.workforce.pools
-        since = now - queue.patience_s(self._context.durations)
-        runs = (run for runs in queue.runs.values() for run in runs)
-        hosts = {r.worker.host.name for r in runs if not NOT_STARTED < r.started < since}
-        idle = (worker for name in queue.pools & pools.keys() for worker in pools[name].idle)
-        if won_on and any(it.host.name == won_on and it.suits(queue, now) for it in idle):
-            hosts.add(won_on)
-        return hosts
+        breaker, evidence, now = queue.breaker, self._evidence(queue), self._context.now
+        hung_before, breaker.at_work = now - queue.patience_s(self._context.durations), set()
+        for run in (run for runs in queue.runs.values() for run in runs):
+            name, is_probe = run.worker.host.name, run.attempt >= breaker.spell.trust_from
+            if NOT_STARTED < run.started < hung_before:
+                if is_probe and not evidence.losses(name):
+                    breaker.mute.add(name)
+            elif not is_probe or name in evidence.successes:
+                breaker.at_work.add(name)
+        if (host := self.workforce.hosts.get(evidence.latest_host)) and any(
+            it.usable and it.load < it.slots for it in self.workforce.able(queue, host.workers)
+        ):
+            breaker.at_work.add(host.name)
+        breaker.at_work = {it for it in breaker.at_work - breaker.mute if not evidence.losses(it)}
 
-    def _is_doubted(self, queue: TaskQueue, host: Host) -> bool:
-        """The last host that is left has to be believed."""
-        others = queue.hosts > 1 or queue.id in host.barred
-        return others and host.name in queue.breaker.doubted
+    def _judge_campaign(self, queue: TaskQueue) -> None:
+        """Update a tripped breaker's state, and reserve a clean host's slot for a probe."""
+        breaker, evidence, workforce = queue.breaker, self._evidence(queue), self.workforce
+        usable = (worker.host.name for worker in workforce.able(queue) if worker.usable)
+        tripped_from = breaker.spell.trust_from
+        state = campaign_state(evidence, tripped_from, breaker.at_work, usable, breaker.mute)
+        if state is not breaker.state:
+            breaker.state = state
+            self._queues.upset()
+        if state is not CampaignState.PARTLY:
+            breaker.at_work.clear()
+        if state is CampaignState.SOUND:
+            self._end_spell(queue)
+
+        def is_clean(worker: Worker) -> bool:
+            return worker.host.name not in breaker.mute and not evidence.losses(worker.host.name)
+
+        probed = (run.worker for runs in queue.runs.values() for run in runs)
+        is_wanted = state is CampaignState.UNTRIED and not any(map(is_clean, probed))
+        clean = (it for it, _ in (workforce.ranked(queue) if is_wanted else ()) if is_clean(it))
+        workers = list(islice(clean, MOST_HOSTS_ASKED))
+        workforce.reservations.reserve(queue, None, workers, self._context.now)
+
+    def _begin_spell(self, queue: TaskQueue, spell: Spell, failure_s: float) -> Breaker:
+        breaker = queue.breaker = Breaker(spell, tripped=True, state=CampaignState.FAILING)
+        breaker.quick_probes, breaker.pause_s = QUICK_PROBES, max(self._run_s(queue), failure_s)
+        breaker.probe_at = breaker.tripped_at = self._context.now
+        return breaker
+
+    def _end_spell(self, queue: TaskQueue) -> None:
+        failed, scout = queue.breaker.failed, queue.breaker.scout
+        self._clear(queue)
+        queue.suspect[list(failed)] = True  # if they are bad files, they must not trip it again
+        if scout is not None and queue.campaign.state_at[scout] == TaskState.COMMITTED:
+            queue.breaker.accused = failed - {scout}
 
     def _review_accused(self, queue: TaskQueue) -> None:
         """If one succeeds, it was an outage after all. One that waits for an input is let off."""
@@ -282,7 +282,9 @@ class Blame:
     def due_at(self, *, tape_idle: bool) -> float:
         """When `review` has work that no campaign's run time is a measure for."""
         queues = self._queues
-        if any(self._nothing_to_learn(queues.all[c], tape_idle) for c in self.doubts):
+        unjudged = (queues.all[campaign] for campaign in self._uncharged)
+        waiting = (queue for queue in unjudged if len(queue.parked) > len(queue.reserved))
+        if any(self._nothing_to_learn(queue, tape_idle) for queue in waiting):
             return self._context.now
         return min(
             [q.breaker.probe_at for q in queues.troubled.values() if q.failing],
@@ -290,8 +292,8 @@ class Blame:
         )
 
     def _nothing_to_learn(self, queue: TaskQueue, tape_idle: bool) -> bool:
-        """The tasks themselves are then all there is to blame."""
-        idle = not (queue.runs or queue.appeals) and queue.id not in self._queues.waiting
+        """Return whether no attempt runs or is due, so that no later success can tell more."""
+        idle = not queue.runs and queue.id not in self._queues.waiting
         return idle and (
             tape_idle or queue.open_tasks <= len(queue.parked) or self._gets_no_reads(queue)
         )
@@ -299,13 +301,16 @@ class Blame:
     def reset(self, queue: TaskQueue) -> None:
         """The owner has mended the campaign: it starts with a clean sheet."""
         self._clear(queue)
-        queue.breaker.doubted.clear()
+        if self._evidence(queue).failures:
+            self._mended.append(queue.id)
         self.retries.start_afresh(queue)
 
     def _clear(self, queue: TaskQueue) -> None:
-        self._forgive(queue, None)
-        queue.breaker.failed, queue.breaker.accused = set(), set()
-        queue.breaker.set(tripped=False, next_attempt=self._context.next_id)
+        self._recheck(queue.id)
+        for task in self._uncharged.pop(queue.id, ()):
+            queue.suspect_at[task] = queue.campaign.failures_at[task] > 0
+            self._unpark(queue, task)
+        queue.breaker = Breaker(Spell(self._context.next_id))
         for host in self.workforce.hosts.values():
             host.barred.pop(queue.id, None)
         self.workforce.recount()
@@ -313,15 +318,11 @@ class Blame:
 
     def forget(self, queue: TaskQueue, tasks: list[int] | None) -> None:
         """Some tasks are no longer open, or the campaign is not active. `tasks` may say which."""
-        doubts, deaths = self.doubts.get(queue.id, {}), queue.deaths
-        inherited = self._inherited.get(queue.id, {})
-        if not queue.live:
-            queue.breaker.proven.clear()
-        for task in [*doubts, *deaths, *inherited] if tasks is None else tasks:
+        uncharged, deaths = self._uncharged.get(queue.id, {}), queue.deaths
+        for task in [*uncharged, *deaths] if tasks is None else tasks:
             if queue.campaign.state_at[task] or not queue.live:
-                doubts.pop(task, None)
+                uncharged.pop(task, None)
                 deaths.pop(task, None)
-                inherited.pop(task, None)
                 self._unrecorded.add((queue.id, task))
         if tasks is None:
             self._recheck(queue.id)
@@ -334,11 +335,10 @@ class Blame:
         queue, host = run.queue, run.worker.host
         if not queue.campaign.can_win(run.task, run.attempt):
             return
-        if queue.breaker.tripped and ended.outcome != "cancelled":
-            queue.breaker.tried_on.add(host.name)
         temporary = ended.exit_code in queue.campaign.spec.temporary_exit_codes
         if temporary or ended.outcome not in ("failed", "cancelled"):  # that may go on for ever
             queue.breaker.accused.discard(run.task)
+            self._note_no_verdict(run)
         started = run.started != NOT_STARTED and ended.seconds > 0
         if (
             ended.outcome == "returned"
@@ -355,25 +355,42 @@ class Blame:
         gets_more = {"memory": spec.memory_growth, "time": spec.time_growth, "": 1}[
             ended.exceeded
         ] > 1
+        is_failure = ended.outcome == "failed" and not temporary
+        is_current = ended.revision == queue.campaign.revision and (
+            queue.breaker.tripped or run.attempt >= queue.breaker.spell.trust_from
+        )
+        # A first limit may be too low for every task, with nothing wrong with the release.
+        may_grow = gets_more and spec.retries and run.task not in queue.campaign.facts.shortfalls
+        is_loss = (is_failure and is_current and not may_grow) or ended.outcome == "worker"
         self._failures.append(
             r.Failure(
                 queue.id, run.task, run.attempt, ended.revision, ended.seconds, host.name,
                 ended.cause or ended.outcome, ended.log_tail, ended.exceeded if gets_more else "",
+                is_loss,
             )
         )  # fmt: skip
         if queue.campaign.state_at[run.task]:  # a straggler that outlasted its task's retries
             return
-        if ended.outcome == "failed" and not temporary:
-            if gets_more and spec.retries and run.task not in queue.campaign.facts.shortfalls:
-                # A first limit may be too low for every task, with nothing wrong with the release.
+        if is_failure and is_loss:
+            elsewhere = run.worker.state_elsewhere(queue, self._context.now)
+            host_was = host_state(self._evidence(queue), host.name, elsewhere)
+            self._judgements.append(partial(self._failed, run, ended, host_was))
+            if not queue.place_at[run.task]:  # so that nothing queues it meanwhile
+                queue.park(run.task)
+        elif is_failure:
+            if may_grow:
                 self._context.record(r.Blamed(self._context.now, queue.id, r.pack([run.task])))
-                self.workforce.run_again(run)
-            else:
-                self._failed(run, ended)
-            return
-        if ended.outcome == "worker":
-            self._strike_host(run, first=True)
-        self._set_back(run, ended.cause or ended.outcome, for_input=ended.outcome == "input")
+            self.workforce.run_again(run, first=bool(may_grow) or not queue.breaker.tripped)
+        else:
+            if is_loss:
+                self._judgements.append(partial(self._strike_host, run, first=True))
+            self._set_back(run, ended.cause or ended.outcome, for_input=ended.outcome == "input")
+
+    def _note_no_verdict(self, run: Run) -> None:
+        breaker, name = run.queue.breaker, run.worker.host.name
+        is_awaited = breaker.tripped and name not in breaker.at_work
+        if is_awaited and not self._evidence(run.queue).losses(name):
+            breaker.mute.add(name)
 
     def _set_back(self, run: Run, cause: str, *, for_input: bool = False) -> None:
         """Once that has happened so often that the task must pause, its inputs leave the nodes
@@ -421,99 +438,103 @@ class Blame:
 
     def _strike(self, run: Run, seconds: float) -> bool:
         """Count the attempt against the release. Say whether that has tripped the breaker."""
-        queue, breaker = run.queue, run.queue.breaker
+        queue, breaker, host = run.queue, run.queue.breaker, run.worker.host
         if breaker.tripped or queue.suspect_at[run.task]:
             return False
-        queue.suspect_at[run.task] = True
-        if self._is_doubted(queue, run.worker.host):
+        queue.suspect_at[run.task], evidence = True, self._evidence(queue)
+        # A host that failed in the last spell, or fails while others succeed, says nothing about
+        # the release. The last host that is left has to be believed.
+        losses = evidence.losses(host.name).values()
+        is_doubted = min(losses, default=math.inf) < breaker.spell.trust_from
+        has_others = queue.hosts > 1 or queue.id in host.barred
+        if has_others and (is_doubted or _only_fails(evidence, host)):
             return False
-        breaker.strike(Strike(run.attempt, run.serial, run.worker.host.name, True))
-        if breaker.convicts(queue.assigned, BREAKER_TASKS, min(queue.hosts, 2)):
+        strike, hosts = Strike(run.attempt, run.serial, host.name), min(queue.hosts, 2)
+        if breaker.strike(strike, evidence.latest, queue.assigned, BREAKER_TASKS, hosts):
             self._trip(queue, seconds)
-        return breaker.tripped
+        return queue.breaker.tripped
 
-    def _failed(self, run: Run, ended: Ended) -> None:
+    def _failed(self, run: Run, ended: Ended, host_was: HostState) -> None:
         queue, task, host, breaker = run.queue, run.task, run.worker.host, run.queue.breaker
-        current = ended.revision == queue.campaign.revision
-        if breaker.tripped and current:
-            breaker.failed.add(task)
-            if breaker.spared:
-                self._queues.upset()
-            breaker.note_failing_host(host.name, run.attempt)
-            if run.attempt >= breaker.trust_from:
-                age_s = 0 if run.started == NOT_STARTED else self._context.now - run.started
-                breaker.note_failed_probe(max(age_s, ended.seconds))
-        if breaker.tripped or run.attempt < breaker.trust_from or not current:
-            self.workforce.run_again(run, first=not breaker.tripped)
+        spec, now = queue.campaign.spec, self._context.now
+        queue.unpark(task)
+        if queue.campaign.state_at[task] or not queue.live:
             return
-        doubts = self.doubts.setdefault(queue.id, {}).setdefault(task, [])
-        doubts += self._revived(run, ended.cause)
-        self._unrecorded.add((queue.id, task))
-        first = not queue.suspect_at[task]
-        spec = queue.campaign.spec
-        final = ended.exit_code in spec.final_exit_codes
-        works = run.worker.works(queue, now := self._context.now)
-        is_appeal = run.is_appeal and (host.name in breaker.proven or bool(breaker.won and works))
-        may_be_cured = bool(spec.retries) and not (final or ended.exceeded)
-        is_weak = host.breaker.is_failing or (may_be_cured and not works)
-        is_quick = ended.seconds < QUICK_FAILURE_S and not ended.exceeded
-        doubts.append(
-            Doubt(run.attempt, host, now, ended.cause, final, is_appeal, is_quick, is_weak)
+        is_current = run.attempt >= breaker.spell.trust_from
+        if breaker.tripped:
+            breaker.failed.add(task)
+            was_the_last = breaker.at_work == {host.name}
+            breaker.at_work.discard(host.name)
+            if is_current:
+                age_s = 0 if run.started == NOT_STARTED else now - run.started
+                breaker.note_failed_probe(max(age_s, ended.seconds))
+            self.workforce.run_again(run, first=False)
+            if (is_current or was_the_last) and breaker.state is not CampaignState.FAILING:
+                self._judge_campaign(queue)
+            return
+        if not is_current:
+            self.workforce.run_again(run)
+            return
+        is_final, first = ended.exit_code in spec.final_exit_codes, not queue.suspect_at[task]
+        may_be_cured = bool(spec.retries) and not (is_final or ended.exceeded)
+        is_excused = host.is_failing or queue.id in host.barred
+        failure = Uncharged(
+            host.name, may_be_cured, is_excused, host_was, run.attempt, now, ended.cause, is_final
         )
+        failures = (*self._case(queue, task).failures, failure)
+        self._uncharged.setdefault(queue.id, {})[task] = failures
+        self._unrecorded.add((queue.id, task))
         if not self._strike(run, ended.seconds):
             self._strike_host(run, first=first)
-        failures = (
-            len(self.doubts.get(queue.id, {}).get(task, ())) + queue.campaign.failures_at[task]
-        )
-        if not failures or breaker.tripped:
+        case = self._case(queue, task)
+        if case.is_out_of_tries and not queue.breaker.tripped:
+            if not queue.place_at[task]:
+                queue.park(task)
+        elif case.failures and not case.failures[-1].is_excused:
+            count = case.charged + sum(not it.is_excused for it in case.failures)
+            self.retries.after_failure(run, count, ended.seconds)
+        else:
             self.workforce.run_again(run, *self.retries.shun(run))
-        elif failures <= spec.retries and not final:
-            self.retries.after_failure(run, failures, ended.seconds)
-        elif not queue.place_at[task]:
-            queue.park(task)
 
     def _trip(self, queue: TaskQueue, seconds: float) -> None:
-        breaker, failed = queue.breaker, set(self.doubts.get(queue.id, ()))
-        hosts = {strike.host for strike in breaker.streak}
+        failed = set(self._uncharged.get(queue.id, ()))
         self._clear(queue)
-        breaker.failed, breaker.quick_probes = failed, QUICK_PROBES
-        breaker.set(tripped=True, next_attempt=self._context.next_id)
-        breaker.failed_on, breaker.tried_on = hosts, set(hosts)
-        breaker.spare(self._busy_hosts(queue))
+        self._begin_spell(queue, queue.breaker.spell, seconds).failed = failed
         self._queues.note_trouble(queue)
-        breaker.pause_s = max(self._run_s(queue), seconds)
-        breaker.probe_at = breaker.tripped_at = self._context.now
+        self._find_hosts_at_work(queue)
+        self._judge_campaign(queue)
         self.workforce.cancel_waiting(queue)
 
     def _strike_host(self, run: Run, *, first: bool) -> None:
-        queue, host = run.queue, run.worker.host
-        breaker = host.breaker
-        if breaker.tripped and breaker.won >= breaker.trust_from:
-            breaker.set(tripped=False, next_attempt=0)
-        breaker.strike(Strike(run.attempt, run.host_serial, host.name, first))
-        telling = first or host.name not in queue.breaker.proven  # a bad task fails on every host
-        if len(losses := queue.breaker.losses.setdefault(host.name, {})) < BAR_TASKS and telling:
-            losses.setdefault(run.task, run.attempt)
-        if queue.id in host.barred:
-            self._forgive(queue, host)
-        elif queue.hosts > 1 and (
-            breaker.tripped or breaker.convicts(host.assigned, BAR_TASKS, 1) or _only_fails(run)
-        ):
+        """Bar a host that fails every task, or all of a campaign that succeeds elsewhere."""
+        queue, host, evidence = run.queue, run.worker.host, self._evidence(run.queue)
+        strikes = [it for it in (*host.strikes, *[run.attempt] * first) if it > host.won]
+        host.strikes = strikes[-MAX_STRIKES:]
+        lasting = [it for it in run.worker.runs.values() if NOT_STARTED < it.started <= run.started]
+        fails_all = host.is_failing or len(strikes) >= max(MOST_LOSSES, 2 * len(lasting))
+        is_telling = first or host.name not in evidence.successes  # a bad task fails on every host
+        fails_this = is_telling and not any(it.queue is queue for it in lasting)
+        is_bad = fails_all or (fails_this and _only_fails(evidence, host))
+        if is_bad and queue.hosts > 1 and queue.id not in host.barred:
             self._bar(queue, host)
 
     def _bar(self, queue: TaskQueue, host: Host) -> None:
         context, run_s = self._context, self._run_s(queue)
-        if not host.breaker.tripped and host.name not in queue.breaker.doubted:
+        losses = self._evidence(queue).losses(host.name).values()
+        if not host.is_failing and all(it > host.failing_from for it in losses):  # it had recovered
             host.bars.clear()
-        if queue.breaker.won > min(queue.breaker.losses[host.name].values(), default=math.inf):
-            queue.breaker.doubted.add(host.name)
         runs = Backoff(PATIENCE_RUNS, MAX_BAR_RUNS).following(host.bars.get(queue.id, 0))
-        host.breaker.set(tripped=True, next_attempt=context.next_id)
+        host.failing_from, host.strikes = context.next_id, []
         host.bars[queue.id], host.barred[queue.id] = runs, (until := context.now + runs * run_s)
         context.timers.set(context.now + PATIENCE_RUNS * run_s, self._unbar, queue, host, until)
         queue.hosts -= 1
         self.workforce.recount()
-        self._forgive(queue, host)
+        for task, failures in (uncharged := self._uncharged.get(queue.id, {})).items():
+            if any(it.host == host.name and not it.is_excused for it in failures):
+                uncharged[task] = tuple(
+                    replace(it, is_excused=True) if it.host == host.name else it for it in failures
+                )
+                self._unrecorded.add((queue.id, task))
 
     def _unbar(self, queue: TaskQueue, host: Host, until: float) -> None:
         """A long bar ends early once no other worker is left to take the campaign's tasks."""
@@ -532,8 +553,7 @@ class Blame:
         if queue.external or not queue.campaign.can_win(task, run.attempt):
             self.workforce.run_again(run)
             return
-        if queue.breaker.tripped:
-            queue.breaker.tried_on.add(run.worker.host.name)
+        self._note_no_verdict(run)
         deaths = queue.deaths[task] = queue.deaths.get(task, 0) + 1
         self._unrecorded.add((queue.id, task))
         if deaths >= SUSPECT_DEATHS:
@@ -545,95 +565,66 @@ class Blame:
         else:
             self.workforce.run_again(run)
 
-    def _forgive(self, queue: TaskQueue, host: Host | None) -> None:
-        """Drop the doubts about failures on one host, or on all."""
-        self._recheck(queue.id)
-        for task, old in (inherited := self._inherited.get(queue.id, {})).items():
-            inherited[task] = tuple(it for it in old if host and it.host != host.name)
-        doubts = self.doubts.get(queue.id, {})
-        for task in list(doubts):
-            left = [doubt for doubt in doubts[task] if host not in (None, doubt.host)]
-            if len(left) < len(doubts[task]):
-                if host and not queue.breaker.pardon(task):
-                    continue
-                doubts[task] = left
-                self._unpark(queue, task)
-            if not left:
-                del doubts[task]
-                queue.suspect_at[task] = host is not None or queue.campaign.failures_at[task] > 0
-
     def _unpark(self, queue: TaskQueue, task: int) -> None:
         if queue.unpark(task) and task not in queue.runs:
             self._queues.requeue(queue, task)
 
-    def _charge(self, queue: TaskQueue, *, final: bool) -> None:
-        doubts, campaign, now = self.doubts[queue.id], queue.campaign, self._context.now
-        overdue = now - PATIENCE_RUNS * self._run_s(queue)
-        charged: list[int] = []
-        causes: dict[int, Doubt] = {}
-        judges = cache(lambda: self.workforce.fit_for_appeals(queue))
-        has_better = cache(lambda: any(worker.works(queue, now) for worker in judges()))
+    def _judge_tasks(self, queue: TaskQueue, *, is_last_word: bool) -> None:
+        uncharged = self._uncharged[queue.id]
+        ranked = cache(partial(self.workforce.ranked, queue))
+        charged: dict[int, tuple[Uncharged, ...]] = {}
+        for task in list(uncharged):
+            verdict = self._judge_task(queue, task, ranked, is_last_word=is_last_word)
+            uncharged[task] = verdict.uncharged
+            if not verdict.uncharged:
+                del uncharged[task]
+            if verdict.charged:
+                charged[task] = verdict.charged
+        if not uncharged:
+            del self._uncharged[queue.id]
+        self._charge(queue, charged)
+        for task in sorted(queue.parked):
+            if not self._case(queue, task).is_out_of_tries or queue.campaign.state_at[task]:
+                self._unpark(queue, task)
 
-        def may_appeal(its: list[Doubt]) -> bool:
-            if self._is_unproven(queue, its) and judges():
-                return True
-            return all(doubt.is_weak and not doubt.is_appeal for doubt in its) and has_better()
-
-        for task, its in list(doubts.items()):
-            spread = len({doubt.host for doubt in its}) > 1
-            left = [
-                doubt
-                for doubt in its
-                if not final
-                and not (
-                    (doubt.attempt < queue.breaker.won or task in queue.breaker.accused)
-                    and (spread or doubt.attempt < doubt.host.breaker.won or doubt.at < overdue)
-                )
-            ]
-            if campaign.state_at[task]:
-                left = []
-                queue.unpark(task)
-            elif len(left) < len(its) and may_appeal(its):
-                left = its
-                if task in queue.parked and task not in queue.appeals:
-                    left, queue.appeals[task] = its[:-1], None  # in place of its last attempt
-            elif len(left) < len(its):
-                charged += [task] * (len(its) - len(left))
-                causes[task] = next((d for d in its if d.final and d not in left), its[-1])
-            doubts[task] = left
-            if not left:
-                del doubts[task]
-        if not doubts:
-            del self.doubts[queue.id]
-        if charged:
-            self._context.record(r.Blamed(now, queue.id, r.pack(charged)))
-        settled = [task for task, doubt in causes.items() if doubt.final]
-        if settled:
-            self._give_up(queue, settled, f"{causes[settled[-1]].cause}, which is final")
-        spent = [
-            task for task in causes if queue.campaign.failures_at[task] > campaign.spec.retries
-        ]
-        if spent:
-            self._give_up(queue, spent, f"out of retries: {causes[spent[-1]].cause}")
-        for task in causes.keys() - doubts.keys():  # nothing else would come back to it
-            self._unpark(queue, task)
-
-    def _is_unproven(self, queue: TaskQueue, doubts: list[Doubt]) -> bool:
-        """Whether none of a task's failures was on a host that can be believed.
-
-        With no success to go by, the command is the likelier cause, so only cheap doubts count.
-        """
-        breaker = queue.breaker
-        are_cheap = all(doubt.is_quick and not doubt.final for doubt in doubts)
-        are_cheap &= len(breaker.losses) < MOST_HOSTS_TRIED
-        if not (breaker.won or (are_cheap and queue.campaign.spec.retries)):
-            return False
-        return all(
-            not doubt.is_appeal
-            and breaker.distrusts(doubt.host.name)
-            and doubt.host.name != breaker.won_on
-            for doubt in doubts
+    def _judge_task(
+        self, queue: TaskQueue, task: int, ranked: Callable[[], Ranked], *, is_last_word: bool
+    ) -> Verdict:
+        """Return the task's verdict, and reserve a slot on the hosts that the verdict names."""
+        if queue.campaign.state_at[task]:
+            return Verdict((), ())
+        now, case, workforce = self._context.now, self._case(queue, task), self.workforce
+        is_overdue = case.failures[0].at < now - PATIENCE_RUNS * self._run_s(queue)
+        has_met_all = len({it.host for it in case.failures}) >= max(queue.hosts, 2)
+        case = case._replace(
+            is_last_word=is_last_word or task in queue.breaker.accused,
+            is_overdue=is_overdue or has_met_all or task in queue.reserved,
+            knows_hosts=not workforce.may_lack_workers_of(queue),
         )
+
+        def able() -> Iterator[tuple[Worker, HostState]]:
+            refusers, least_s = self.retries.refusers(queue.id, task), queue.least_s.get(task, 0)
+            needs = queue.grown(task)[0] if task in queue.campaign.facts.shortfalls else None
+            for worker, state in ranked():
+                fits = worker.lasts(least_s, now) and (not needs or worker.has(needs))
+                if fits and worker.host.name not in refusers:
+                    yield worker, state
+
+        evidence = self._evidence(queue)
+        verdict = task_verdict(evidence, case, lambda: ((w.host.name, its) for w, its in able()))
+        if verdict.hosts and task in queue.parked:
+            workers = (worker for worker, _ in able() if worker.host.name in verdict.hosts)
+            workforce.reservations.reserve(queue, task, [*islice(workers, MOST_HOSTS_ASKED)], now)
+        return verdict
+
+    def _charge(self, queue: TaskQueue, charged: dict[int, tuple[Uncharged, ...]]) -> None:
+        campaign = queue.campaign
+        if tasks := [task for task, failures in charged.items() for _ in failures]:
+            self._context.record(r.Blamed(self._context.now, queue.id, r.pack(tasks)))
+        if final := {task: it for task, its in charged.items() for it in its if it.is_final}:
+            self._give_up(queue, [*final], f"{[*final.values()][-1].cause}, which is final")
+        if spent := [it for it in charged if campaign.failures_at[it] > campaign.spec.retries]:
+            self._give_up(queue, spent, f"out of retries: {charged[spent[-1]][-1].cause}")
 
     def _give_up(self, queue: TaskQueue, tasks: list[int], reason: str) -> None:
         tasks = [task for task in tasks if not queue.campaign.state_at[task]]
@@ -644,9 +635,7 @@ class Blame:
             )
 
 
-def _only_fails(run: Run) -> bool:
-    """Whether the host of a failed attempt fails all of a campaign that succeeds elsewhere."""
-    queue, others = run.queue, run.worker.runs.values()
-    losses = queue.breaker.losses[run.worker.host.name]
-    lasting = any(x.queue is queue and NOT_STARTED < x.started < run.started for x in others)
-    return len(losses) >= BAR_TASKS and queue.breaker.won > min(losses.values()) and not lasting
+def _only_fails(evidence: Evidence, host: Host) -> bool:
+    """Return whether the host has lost several tasks, and another host has succeeded meanwhile."""
+    losses = evidence.losses(host.name).values()
+    return len(losses) >= MOST_LOSSES and evidence.latest > min(losses)

@@ -20,6 +20,7 @@ from carousel.core.tasks.gate import Gate
 from carousel.core.tasks.nearness import Nearness
 from carousel.core.tasks.overflow import Entry
 from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.reservations import is_void
 from carousel.core.tasks.retries import may_owe_pauses, pauses_anew
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
 from carousel.core.tasks.sharers import EXTRA_WAITING, Sharers
@@ -33,6 +34,7 @@ from carousel.core.tasks.slot_shares import (
     urgency_in,
 )
 from carousel.core.tasks.suspects import set_aside
+from carousel.core.tasks.verdicts import CampaignState
 from carousel.core.tasks.workforce import Workforce
 from carousel.locality import prefetch
 from carousel.protocol.worker import Assign, Attempt, Input, Payload, Resources
@@ -76,13 +78,12 @@ class Dispatcher:
         if self._workers_seen != self._workforce.workers_joined:
             self._workers_seen = self._workforce.workers_joined
             self.place_outlasting()
-        if not waiting:
-            return
         self._allowance = MAX_ASSIGNED_PER_STEP
+        kept = self._serve_reservations(ahead_of_others=True)
         # A task must not go to wait on a busy worker of one pool while another has a free slot.
         pools = self._workforce.pools.values()
         for may_wait in (False, True) if len(pools) > 1 else (True,):
-            for pool in pools:
+            for pool in pools if waiting else ():
                 if not (pool.idle or pool.passed or (may_wait and pool.spare)):
                     continue
                 if len(waiting) > SHORTLIST:
@@ -90,8 +91,39 @@ class Dispatcher:
                 elif queues := self._startable(pool):
                     rank_requests(queues, self._queues.requests)
                     self._offer(pool, queues, may_wait)
+        for worker in kept + self._serve_reservations(ahead_of_others=False):
+            self._workforce.file(worker)
         if self._allowance <= 0:
             self._context.wake(self._context.now)
+
+    def _serve_reservations(self, *, ahead_of_others: bool) -> list[Worker]:
+        """Give free slots to reservations: ahead of other work, one slot of a worker at a time.
+
+        A large task that has waited long enough has one worker emptied. Return such workers, which
+        are left out of their pools' lists.
+        """
+        reservations, now, kept = self._workforce.reservations, self._context.now, {}
+        for worker in [it for it in reservations.by_worker if it.load < it.slots and it.usable]:
+            for queue, task in list(reservations.by_worker.get(worker, ())):
+                has_one = any(run.is_placed and run.in_slot for run in worker.runs.values())
+                if worker.load >= worker.slots or (ahead_of_others and has_one):
+                    break
+                if is_void(queue, task):
+                    reservations.end(queue, task)
+                elif self.gate.allowance(queue, worker.host.name) <= 0:
+                    continue
+                elif worker.has(queue.needs, worker.taken):
+                    reservations.end(queue, task)
+                    if task is not None and task in queue.resting:
+                        self._queues.wake(queue, task)
+                    elif task is not None and queue.unpark(task):
+                        self._queues.requeue(queue, task)
+                    self.place_on(queue, worker)
+                elif queue not in kept and _has_waited(queue, task, worker, now):
+                    kept[queue] = worker
+                    worker.pool.idle.pop(worker, None)
+                    break
+        return list(kept.values())
 
     def _offer(
         self, pool: Pool, queues: list[TaskQueue], may_wait: bool, most: int = MAX_ASSIGNED_PER_STEP
@@ -188,34 +220,13 @@ class Dispatcher:
         self._assign(worker, worker.last_peer, [queue], own_urgency, 1)
         self._workforce.file(worker)
         if run := worker.runs.get(attempt):
-            run.is_appeal = True
+            run.is_placed = True
         return run
 
     def may_place(self, queue: TaskQueue) -> bool:
         """Return whether an attempt may go to a chosen worker, whichever host that is on."""
         takes_any_host = queue.breaker.probes > 0 or not queue.breaker.tripped
         return takes_any_host and self.gate.allowance(queue) > 0
-
-    def _place_appeals(self, queue: TaskQueue) -> None:
-        """Give the tasks that have failed only on failing hosts to hosts that may do better."""
-        workers = self._workforce.fit_for_appeals(queue)
-        for task in [task for task in queue.appeals if not workers or task not in queue.parked]:
-            self._end_appeal(queue, task)
-        for worker in sorted(workers, key=lambda worker: worker.load - worker.slots):
-            while queue.appeals and worker.load < worker.most and self.may_place(queue):
-                if not worker.has(queue.needs, worker.taken):
-                    break
-                self._end_appeal(queue, task := next(iter(queue.appeals)))
-                queue.latest_retry_first()
-                self._assign(worker, worker.last_peer, [queue], own_urgency, 1)
-                for run in queue.runs.get(task, ()):
-                    run.is_appeal = True
-            self._workforce.file(worker)
-
-    def _end_appeal(self, queue: TaskQueue, task: int) -> None:
-        del queue.appeals[task]
-        if queue.unpark(task) and task not in queue.runs:
-            self._queues.requeue(queue, task)
 
     def duplicate_stragglers(self, queue: TaskQueue, least_s: float) -> None:
         times, now = queue.times, self._context.now
@@ -251,10 +262,9 @@ class Dispatcher:
         parked = _of_owners_with_no_slot(self._queues.running.values())
         self._workforce.cancel(parked, only_waiting=True)
         self.place_outlasting()
-        for queue in [queue for queue in self._queues.running.values() if queue.appeals]:
-            self._place_appeals(queue)
+        self._workforce.reservations.end_the_void()
         for queue in self._queues.waiting.values():
-            queue.retry_anywhere(self._context.now, queue.breaker.proven)
+            queue.retry_anywhere()
         for pool in self._workforce.pools.values():
             self._workforce.recall_passed(pool)
             self._make_way(pool)
@@ -307,7 +317,7 @@ class Dispatcher:
         if any(queue.bulk for queue in queues):
             backlog = MAX_ASSIGNED_PER_STEP
         ids = {queue.id for queue in queues}
-        choosy = any(queue.has_needs or queue.breaker.is_choosy for queue in queues)
+        choosy = any(queue.has_needs or queue.breaker.tripped for queue in queues)
         queues.sort(key=urgency)
         refusals = 0
         self._nearness.look_at(pool, queues)
@@ -322,8 +332,8 @@ class Dispatcher:
             room = (worker.most if ahead else worker.slots) - worker.load
             suited = queues
             if choosy or worker.host.barred or worker.deadline < math.inf:
-                suited = [queue for queue in queues if _takes(worker, queue, now)]
-                if not any(_takes(worker, self._queues.all[campaign], now) for campaign in ids):
+                suited = [queue for queue in queues if self._takes(worker, queue, now)]
+                if not any(self._takes(worker, self._queues.all[number], now) for number in ids):
                     pool.refused = pool.refused & ids if pool.passed else ids
                     pool.passed[worker] = None
                     continue
@@ -332,6 +342,11 @@ class Dispatcher:
             given = self._assign(worker, peer, suited, urgency, count, room)
             backlog, refusals = backlog - given, 0 if given else refusals + 1
             self._workforce.file(worker)
+
+    def _takes(self, worker: Worker, queue: TaskQueue, now: float) -> bool:
+        is_choosy = queue.breaker.tripped and queue.breaker.state is not CampaignState.FAILING
+        is_refused = is_choosy and self.gate.breaker_allowance(queue, worker.host.name) <= 0
+        return not is_refused and worker.suits(queue, now)
 
     def _assign(
         self,
@@ -362,7 +377,7 @@ class Dispatcher:
                 most = int(worker.has(queue.needs, worker.taken))
                 if not most and turn + 1 < len(queues):
                     kept_s = min(kept_s, worker.free_in_s(queue.needs, self._context.now))
-            probing = breaker.tripped and worker.host.name not in breaker.spared
+            probing = breaker.tripped and worker.host.name not in breaker.at_work
             most = most and min(most, self.gate.allowance(queue, worker.host.name))
             if shared:
                 most = min(most, -(-count // TURNS_PER_WORKER))
@@ -384,7 +399,7 @@ class Dispatcher:
                     worker.fill_gap([one.attempt for one in given], self._context.now)
                 durable_first |= queue.find_inputs is not None
                 if probing:
-                    breaker.note_probes(worker.host.name, len(given))
+                    breaker.probes = max(breaker.probes - len(given), 0)
                 if worker.payloads.get(queue.id) != given[0].revision:
                     worker.payloads[queue.id] = given[0].revision
                     self._context.send_eager(peer, _payload(queue))
@@ -478,6 +493,11 @@ class Dispatcher:
         return attempts
 
 
+def _has_waited(queue: TaskQueue, task: int | None, worker: Worker, now: float) -> bool:
+    """Return whether a reservation is twice as old as the time that emptying the worker takes."""
+    return now - queue.reserved[task].since >= 2 * worker.free_in_s(queue.needs, now)
+
+
 def _needs_a_free_slot(pool: Pool, queue: TaskQueue) -> bool:
     """Say whether its tasks must not wait on a worker, where a long one may be in front of them."""
     return queue.has_needs or queue.breaker.tripped or not pool.holdings[queue.parties[1]].attempts
@@ -492,17 +512,12 @@ def _of_owners_with_no_slot(queues: Iterable[TaskQueue]) -> list[Run]:
 
 
 def _is_movable(run: Run) -> bool:
-    return run.started == NOT_STARTED and not (run.is_appeal or run.task in run.queue.least_s)
+    return run.started == NOT_STARTED and not (run.is_placed or run.task in run.queue.least_s)
 
 
 def _waits_for_a_slot(run: Run) -> bool:
     earlier = (other.in_slot for other in run.worker.runs.values() if other.attempt < run.attempt)
     return run.in_slot and sum(earlier) >= run.worker.slots
-
-
-def _takes(worker: Worker, queue: TaskQueue, now: float) -> bool:
-    breaker = queue.breaker
-    return (not breaker.is_choosy or breaker.admits(worker.host.name)) and worker.suits(queue, now)
 
 
 def _alone_since(queue: TaskQueue, before: float) -> list[Run]:

@@ -13,6 +13,7 @@ from carousel.core.catalog.groups import RoomLeft
 from carousel.core.context import Context
 from carousel.core.peers import domains
 from carousel.core.tasks.attempts import StartLimit, TaskQueue
+from carousel.core.tasks.verdicts import MOST_HOSTS_TRIED, CampaignState
 from carousel.core.tasks.workforce import Workforce
 
 ANY = sys.maxsize
@@ -56,11 +57,18 @@ class Gate:
             limits[StartLimit.MAX_RUNNING] = queue.max_running - queue.load
         if not self._workforce.knows_attempts_of(queue):
             limits[StartLimit.NEW_LEADER] = 0
-        if host is None and queue.only_probed:
-            limits[StartLimit.BREAKER] = max(breaker.probes, breaker.invites)
-        elif host is not None and breaker.tripped and host not in breaker.spared:
-            limits[StartLimit.BREAKER] = int(breaker.admits(host))
+        if breaker.tripped:
+            limits[StartLimit.BREAKER] = self.breaker_allowance(queue, host)
         return limits
+
+    def breaker_allowance(self, queue: TaskQueue, host: str | None) -> int:
+        """Return what a tripped breaker allows: a probe anywhere, and more on a clean host."""
+        breaker, evidence = queue.breaker, self._context.catalog.site.evidence_of(queue.id)
+        if breaker.state is CampaignState.FAILING or (host and evidence.losses(host)):
+            return breaker.probes
+        if breaker.state is CampaignState.PARTLY and (host is None or host in breaker.at_work):
+            return ANY
+        return max(breaker.probes, 0 if host in breaker.mute else MOST_HOSTS_TRIED - queue.load)
 
     def group_allowance(self, queue: TaskQueue) -> int:
         """Return for how many more of the campaign's outputs its group has room."""

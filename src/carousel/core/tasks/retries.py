@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import islice
 from shlex import join
 
 from carousel.backoff import Backoff
@@ -9,6 +10,8 @@ from carousel.core.catalog.suspicion import NONE
 from carousel.core.context import Context
 from carousel.core.tasks.attempts import Run, TaskQueue
 from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.verdicts import MOST_HOSTS_ASKED
+from carousel.core.tasks.workforce import Workforce
 from carousel.protocol.alarms import Alarm
 from carousel.units import count, duration
 
@@ -39,8 +42,8 @@ class Setbacks:
 
 
 class Retries:
-    def __init__(self, context: Context, queues: TaskQueues) -> None:
-        self._context, self._queues = context, queues
+    def __init__(self, context: Context, queues: TaskQueues, workforce: Workforce) -> None:
+        self._context, self._queues, self._workforce = context, queues, workforce
         self._setbacks: dict[int, dict[int, Setbacks]] = {}  # by campaign, then by task
         for campaign in context.catalog.unfinished.values():
             if campaign.facts.failures:
@@ -53,6 +56,11 @@ class Retries:
     def outlasted(self, campaign: int, task: int) -> int:
         """Return how many workers have left while they ran this task."""
         return its.outlasted if (its := self._setbacks.get(campaign, {}).get(task)) else 0
+
+    def refusers(self, campaign: int, task: int) -> tuple[str, ...]:
+        """Return the hosts of a task's setbacks, once it has had too many to await them further."""
+        its = self._setbacks.get(campaign, {}).get(task)
+        return its.hosts if its and its.count >= ALARM_SETBACKS else ()
 
     def after_failure(self, run: Run, failures: int, seconds: float) -> None:
         """`failures` counts this one, which ran for `seconds`."""
@@ -71,11 +79,28 @@ class Retries:
         setbacks.note_host(run)
         if setbacks.count > FREE_SETBACKS:
             seconds = self._pause_s(run.queue, setbacks.count - FREE_SETBACKS - 1)
-            self._pause(run, seconds, *setbacks.hosts, for_input=for_input)
-            # Another setback would cost it at least this pause again.
-            run.queue.be_choosy(run.task, self._context.now + 2 * seconds)
+            until = self._context.now + seconds
+            if self._queues.rest(run.queue, run.task, until, for_input=for_input):
+                # Another setback would cost it at least this pause again.
+                self._context.timers.set(until, self._seek_better, run, until, until + seconds)
         else:
             self._pause(run, 0, run.worker.host.name)
+
+    def _seek_better(self, run: Run, paused_until: float, until: float) -> None:
+        """End a pause. If the campaign never succeeded on that host, await a host where it has."""
+        context, queue, task, hosts = self._context, run.queue, run.task, self._workforce.hosts
+        if not (rest := queue.resting.get(task)) or rest.until != paused_until:
+            return
+        avoid, evidence = self._of(run).hosts, context.catalog.site.evidence_of(queue.id)
+        proven = (hosts[it] for it in evidence.successes if it in hosts and it not in avoid)
+        workers = self._workforce.able(queue, (it for host in proven for it in host.workers))
+        is_doubted = run.worker.host.name not in evidence.successes and not queue.breaker.tripped
+        if is_doubted and (better := list(islice(workers, MOST_HOSTS_ASKED))):
+            rest.until = until
+            self._workforce.reservations.reserve(queue, task, better, context.now)
+            context.timers.set(until, _pause_over, context, self._queues, queue, task, *avoid)
+        else:
+            self._queues.wake(queue, task, *avoid)
 
     def after_outlasting(self, run: Run, seconds: float) -> int:
         """Keep the task for a worker with more time. Return how many it has outlasted."""
@@ -133,9 +158,9 @@ class Retries:
         )
         return _pauses(first_s).after(earlier)
 
-    def _pause(self, run: Run, seconds: float, *avoid: str, for_input: bool = False) -> None:
+    def _pause(self, run: Run, seconds: float, *avoid: str) -> None:
         queue, task, until = run.queue, run.task, self._context.now + seconds
-        if self._queues.rest(queue, task, until, for_input=for_input):
+        if self._queues.rest(queue, task, until):
             if seconds > 0:
                 self._context.timers.set(
                     until, _pause_over, self._context, self._queues, queue, task, *avoid
@@ -166,7 +191,8 @@ def pauses_anew(context: Context, queues: TaskQueues, queue: TaskQueue, task: in
     Nothing tells how much of its pause was over, so it gets the shortest one again.
     """
     uncharged = context.catalog.site.suspicions.get(queue.id, {}).get(task, NONE).failures
-    if not (failures := queue.campaign.failures_at[task] + len(uncharged)) or task in queue.tries:
+    failures = queue.campaign.failures_at[task] + len(uncharged)
+    if not 0 < failures <= queue.campaign.spec.retries or task in queue.tries:
         return False
     until = context.started_at + _pauses(context.durations.first_retry_s).after(failures - 1)
     if waits := context.now < until and queues.rest(queue, task, until):

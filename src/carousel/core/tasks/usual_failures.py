@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.suspicion import Evidence
 from carousel.core.catalog.usual import SAMPLE_ATTEMPTS, SAMPLE_HOSTS, Usual
 from carousel.core.context import Context
 from carousel.core.peers.presence import UP
@@ -211,7 +212,7 @@ class UsualFailures:
             wait.queue.on_second_host = partial(self._got_slot, wait, usual)
 
     def _got_slot(self, wait: _Wait, usual: Usual, run: Run) -> None:
-        run.is_appeal, wait.wants_slot, wait.queue.on_second_host = True, False, None
+        run.is_placed, wait.wants_slot, wait.queue.on_second_host = True, False, None
         wait.placed.append(run)
         self._bar_first_host(wait, usual)
 
@@ -301,7 +302,8 @@ class UsualFailures:
                 self._run_again(wait, [next(iter(wait.runs))])
                 wait.has_repeated = True
             if has_free_slot:
-                run = self._dispatcher.place_on(queue, min(able, key=partial(_rank, queue)))
+                evidence = self._context.catalog.site.evidence_of(queue.id)
+                run = self._dispatcher.place_on(queue, min(able, key=partial(_rank, evidence)))
                 wait.placed += [run] if run else []
             else:
                 wait.wants_slot = bool(usual.hosts) and (wait.has_repeated or _is_full(wait, usual))
@@ -316,9 +318,9 @@ def _is_full(wait: _Wait, usual: Usual) -> bool:
     return len(wait.runs) >= MAX_WAITING and len(usual.tasks) == SAMPLE_TASKS
 
 
-def _rank(queue: TaskQueue, worker: Worker) -> tuple[bool, float]:
+def _rank(evidence: Evidence, worker: Worker) -> tuple[bool, float]:
     """Rank a worker by whether its host has failed, and then by how soon it has a free slot."""
-    return worker.host.name in queue.breaker.losses, (worker.load + 1) / worker.slots
+    return bool(evidence.losses(worker.host.name)), (worker.load + 1) / worker.slots
 
 
 def _can_win(campaign: Campaign, attempt: Result | Run) -> bool:

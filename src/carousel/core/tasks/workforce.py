@@ -4,6 +4,7 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from itertools import chain
 
+from carousel.core.catalog.suspicion import HostState
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import EXPIRED, UP, Presence
@@ -18,11 +19,12 @@ from carousel.core.tasks.attempts import (
 from carousel.core.tasks.capacity import Census
 from carousel.core.tasks.nearness import machine_of
 from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.reservations import Reservations
+from carousel.core.tasks.verdicts import host_state
 from carousel.locality import prefetch
 from carousel.protocol.worker import LEASE_POOL, Cancel, Ended, Report, Result, WorkerHello
 
 CROWD = 1_000  # workers: the waits in `Durations` that grow with their number do so by this unit
-MOST_HOSTS_TRIED = 8  # by a campaign with no success, before its tasks are blamed
 
 
 class Workforce:
@@ -40,7 +42,7 @@ class Workforce:
         self.workers_joined = 0
         # It returns those of a worker's results that are to be judged now.
         self.screen: Callable[[Worker, list[Result]], list[Result]] = lambda _, results: results
-        self.newcomers: set[str] = set()  # the hosts of the workers that have just joined
+        self.reservations = Reservations(self.file)
         self._quiet_since: float | None = None  # the first hello, or the last that `returned`
         self.returned = 0  # workers that an earlier leader had answered
         self.changed = True  # since the queues' slots were counted
@@ -122,10 +124,8 @@ class Workforce:
             pool.machines.setdefault(machine_of(host.name), {})[worker] = None
             pool.slots += worker.slots
             self.workers_joined += 1  # one that merely changes its link brings no news
-            host.workers += 1
+            host.workers[worker] = None
             is_new = hello.is_new or hello.connection == 1
-            if is_new or context.now >= self._grace_ends_at():
-                self.newcomers.add(host.name)
             self.returned += hello.connection > 1 and not is_new
             if not is_new or self._quiet_since is None:  # new pilots never stop coming
                 self._quiet_since = context.now
@@ -136,10 +136,6 @@ class Workforce:
         worker.heard_at = context.now
         self._square(worker, hello)
         self.review(worker)
-
-    def take_newcomers(self) -> set[str]:
-        hosts, self.newcomers = self.newcomers, set()
-        return hosts
 
     def gone(self, peer: Peer) -> None:
         if worker := self._by_peer.pop(peer, None):
@@ -220,24 +216,20 @@ class Workforce:
 
     def _offered(self, worker: Worker, results: list[Result]) -> None:
         self._offers.append((worker, results))
-        runs, breaker, host = worker.runs, worker.host.breaker, worker.host.name
+        runs, host = worker.runs, worker.host
         for result in results:
             attempt = result.attempt
             run = runs.get(attempt)
             if run is not None and (run.in_slot or run.awaits_list):
                 if run.in_slot:
                     self._free_slot(run)
-                queue, run.awaits_list = run.queue, False
-                times = queue.times
+                times, run.awaits_list = run.queue.times, False
                 times.samples.append(result.seconds)
                 times.sample_bytes.append(run.input_bytes)
                 times.unseen += 1
                 times.done_bytes += run.input_bytes + 1
-                if attempt > queue.breaker.won:
-                    queue.breaker.won, queue.breaker.won_on = attempt, host
-                queue.breaker.note_success(host)
-                if attempt > breaker.won:
-                    breaker.won = attempt
+                if attempt > host.won:
+                    host.won = attempt
 
     def committed(self, results: list[Result]) -> bool:
         """Say whether one of the tasks was held: an attempt from before can still win."""
@@ -374,37 +366,24 @@ class Workforce:
         is_inherited = bool(spans) and spans[0][0] < context.started_at
         return is_inherited and context.now < self._grace_ends_at()
 
-    def fit_for_appeals(self, queue: TaskQueue) -> list[Worker]:
-        """Return the workers for the queue on whose hosts it has succeeded and not failed since, or
-        else those of the host with its last success. With no success, a few untried hosts will do.
-        The last resort is an untried host on which other campaigns do well.
-        """
-        now, workers, breaker = self._context.now, self._by_name.values(), queue.breaker
-        able = [
-            w for w in workers if w.usable and w.pool.name in queue.pools and w.suits(queue, now)
-        ]
-        untried = [worker for worker in able if worker.host.name not in breaker.losses]
-        if breaker.won:
-            hosts = breaker.proven - breaker.doubted
-            fit = [worker for worker in untried if worker.host.name in hosts]
-            fit = fit or [worker for worker in able if worker.host.name == breaker.won_on]
-        else:
-            fit = untried if len(breaker.losses) < MOST_HOSTS_TRIED else []
-        sound = [worker for worker in fit if not worker.host.breaker.is_failing]
-        return sound or [worker for worker in untried if worker.works(queue, now)] or fit
+    def able(self, queue: TaskQueue, workers: Iterable[Worker] | None = None) -> Iterator[Worker]:
+        """Yield the workers that could run the queue's tasks, whether or not they are barred."""
+        now, drained = self._context.now, self._context.catalog.site.drained_hosts
+        for worker in self._by_name.values() if workers is None else workers:
+            stays = not worker.leaving and worker.host.name not in drained
+            if stays and worker.pool.name in queue.pools and worker.fits(queue, now):
+                yield worker
 
-    def has_untried_host(self, queue: TaskQueue) -> bool:
-        """Say whether a failing campaign has tried only a few hosts, and not one that does well.
-        A host that was given other work though it was invited, and finished it, has had its chance.
+    def ranked(self, queue: TaskQueue) -> list[tuple[Worker, HostState]]:
+        """Return the able workers with their hosts' states. The best come first, and of those the
+        workers that should soonest have a free slot.
         """
-        now, tried_on = self._context.now, queue.breaker.tried_on
-        return len(tried_on) < MOST_HOSTS_TRIED and any(
-            worker.usable and worker.suits(queue, now) and worker.works(queue, now)
-            for name in queue.pools & self.pools.keys()
-            for worker in self.pools[name].workers.values()
-            if worker.host.name not in tried_on
-            if worker.host.breaker.won < queue.breaker.invited_from
-        )
+        evidence, now = self._context.catalog.site.evidence_of(queue.id), self._context.now
+        rows = [
+            (worker, host_state(evidence, worker.host.name, worker.state_elsewhere(queue, now)))
+            for worker in self.able(queue)
+        ]
+        return sorted(rows, key=lambda it: (-it[1], it[0].load >= it[0].slots, -it[0].host.won))
 
     def recall_passed(self, pool: Pool) -> None:
         for worker in list(pool.passed):
@@ -479,8 +458,8 @@ class Workforce:
         worker.pool.last_left = self._context.now, worker.host.name
         if not worker.pool.workers and worker.pool.name.startswith(LEASE_POOL):
             del self.pools[worker.pool.name]
-        worker.host.workers -= 1
-        if not worker.host.workers and not worker.host.breaker.tripped:
+        del worker.host.workers[worker]
+        if not worker.host.workers and not worker.host.failing_from:
             del self.hosts[worker.host.name]
         self._recount_soon()
 

@@ -34,6 +34,7 @@ class Failure(Row):
     cause: str
     log_tail: str
     exceeded: Exceeded = ""  # only if its campaign gives the next attempt more
+    is_loss: bool = False  # the host may be at fault, so it goes into the campaign's `Evidence`
 
 
 class Failed(Record):
@@ -52,6 +53,7 @@ class Suspected(Record):
 
     tasks: list[tuple[int, int, Suspicion]]  # each after its campaign
     spells: dict[int, Spell | None] = {}  # by campaign; None if its spell is over
+    mended: list[int] = []  # campaigns against whose hosts nothing is held any more
 
 
 class AttemptsVoided(Record):
