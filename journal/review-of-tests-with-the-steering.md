@@ -54,6 +54,8 @@ Another model restored the rows, and ran them. [room-beside-the-sick.md](room-be
 The rows of `tasks_that_come_due_together`, `a_rush_of_requests` and `trusts_the_disks` went with the work on the leader's pauses and on the storage nodes.
 A node now checks a large output's [XXH3-128](one-pass-of-sha-256.md), and `test_errands.py` asserts that.
 
+The rows of `tasks_that_come_due_together` and `a_rush_of_requests` have been restored as counts, and [what they showed is mended](short-steps.md).
+
 ## As strict
 
 The checker's excuse for a move within 5 s of a node's return cannot hide a read that tape's journal has. It needs the first copy to be there still, and its test has three cases that must fail. Dating a copy from the start of its sample gives way by one sample only. The hoard counts each busy file once, which is fair, since each has 200 readers. The referee's rules are the same for linear tape with no `file_s`. The seeds added to the trials of deliveries, riders, requests and yielding replace none, and every check still runs on the old ones. Only the proof that a rare case was met may now come from an added seed. Three known issues moved to `test_beside_the_stalled.py` with their assertions unchanged. The tests of holds, of patterns and of the gateway's cancels are stricter. The test of own modules now compares a task's result with the notebook's. The test of the tight site lifts the steering's limits in place of the old ones. The deleted tests of lots, of the planner's columns and of resting threads went with their code.
