@@ -267,3 +267,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [going-back-for-missed-files](going-back-for-missed-files.md) | A sweep goes back for the files that a lost node missed |
 | [room-beside-the-sick](room-beside-the-sick.md) | Mending the room rules where the old tests had been weakened |
 | [blame-from-evidence](blame-from-evidence.md) | Blame from evidence |
+| [tables-with-the-steering](tables-with-the-steering.md) | The manual's tables, with the steering |
