@@ -41,6 +41,7 @@ class Durations:
 
     # Storage nodes.
     down_s: float = 11  # at least; a node that only hiccups is back by then, so its copies can wait
+    reconnect_s: float = 2  # a node whose link has ended keeps its reads for so long
     first_hello_s: float = 1.5  # at least, after most nodes have found a new leader, for the rest
     relapse_s: float = 3  # a node that fails again so soon has not been back
     flap_s: float = 8  # likewise after complaints, which return only once it has had work again

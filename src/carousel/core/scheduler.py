@@ -89,7 +89,7 @@ class Scheduler(Observed):
         self.visits.gone(peer)
         if peer in self._context.node_at:
             self.buffer.away(self._store(peer))
-            self.visits.divert_from(self._store(peer))
+            self.visits.divert_unless_back(self._store(peer))
 
     def moved(self, presence: Presence, before: State) -> None:
         if presence.kind is Kind.WORKER:

@@ -275,6 +275,15 @@ class Visits:
             when = self._context.now + timing.mount_s + timing.unmount_s
             self._context.timers.set(when, self.divert_from, store)
 
+    def divert_unless_back(self, store: Store) -> None:
+        """A node whose link has ended may only be changing its route to the leader."""
+        when = self._context.now + self._context.durations.reconnect_s
+        self._context.timers.set(when, self._divert_if_away, store)
+
+    def _divert_if_away(self, store: Store) -> None:
+        if not store.node.up:
+            self.divert_from(store)
+
     def spare(self, store: Store) -> None:
         """A silent node has woken, and keeps its reads."""
         self._context.timers.cancel(self.divert_from, store)
