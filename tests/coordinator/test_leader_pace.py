@@ -2,6 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -67,3 +68,26 @@ async def test_the_step_before_an_append_puts_off_the_one_that_was_due(leader):
     while not leader.steps:
         await asyncio.sleep(period_s)
     assert leader.steps == [1_000 + 2 * period_s]
+
+
+@pytest.mark.parametrize("has_leases", [False, True])
+async def test_appends_of_commits_are_paced_unless_a_lease_waits(leader, monkeypatch, has_leases):
+    async def append(entry):
+        if len(appended := leader.appended) < 100:
+            appended.append(entry)
+            leader._batch_campaigns.add(0)
+            leader._append_due.set()
+        else:
+            raise EOFError
+
+    async def sleep(seconds):
+        pauses.append(seconds)
+
+    pauses, leader.appended, leader.term = [], [], SimpleNamespace(append=append)
+    leader.replica, leader._checkpoints = Mock(sequence=0), Mock()
+    leader.engine.scheduler.queues.live[0] = SimpleNamespace(external=has_leases)
+    leader._append_due.set()
+    with monkeypatch.context() as patched, pytest.raises(EOFError):
+        patched.setattr(asyncio, "sleep", sleep)
+        await leader._append_forever()
+    assert any(pauses) != has_leases
