@@ -1,0 +1,22 @@
+# Leases and fetches of many small outputs
+
+**Problem.** Leases that were taken one at a time made 50 commits a second, for no known reason. `outputs --fetch` made about 500 files a second: [the earlier figures](memory-passes.md#the-other-ways-in-which-bytes-leave).
+`bench/ways_out.py` times both, and delivery.
+
+## Leases
+
+After a burst of one second, the leader left 20 ms between two appends with commits, so that commits would share an append. A program that waits for each commit has nothing to add in that time. So it made exactly 50 a second.
+
+The leader now skips that pause after an append with a lease's commit. We rejected skipping it after every append with a single commit: a site with 240 commits a second would then make 240 appends, and not 50.
+
+## Fetch
+
+A profile of the client was flat. No line had over 3% of the samples, and 16 threads queued for one interpreter lock.
+So a fetch of 2,000 outputs or more now uses one process for each thousand, and 12 at most (`client/fetch_processes.py`).
+
+- No process reads its files back until all have written theirs. Otherwise two paths that are one file could both pass as verified.
+- The processes are new interpreters. `multiprocessing` would fork a client that has threads, or import the user's script again.
+- A process stops in good order when its input closes, so a killed fetch leaves nothing running.
+
+## What each gains
+
