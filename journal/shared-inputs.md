@@ -37,7 +37,7 @@ An attempt takes its copies when it gets its slot, and not when it begins to fet
 
 Rot that leaves no event is found within 30 s, and not at the next task's start. A task of 30 s had the same exposure before.
 
-## What it gains: from 4.7 times to 1.4, and the target of 1.15 is missed
+## What it gained at first: from 4.7 times to 1.4
 
 `bench/uneven.py --calibrations 3`, against the same job with none, on a quiet 32-core EPYC VM with tmpfs. Each pair ran once, in turn. The 4.7 is from an earlier run on a loaded machine, and was not repeated.
 
@@ -55,6 +55,14 @@ A copy takes 0.07 s alone, and 0.3 to 1.2 s inside a busy worker. Python's lock 
 The limit of two copies at once lets the first task start sooner, and spares a disk. It did not shorten the job.
 A plain `sendfile` with a sum in pieces of 4 MB took 0.26 s against 0.39, in one run each under a load of 36 to 87, which decides nothing.
 The next things to try are to make the copies in the shepherds, and a reflink where the scratch has them.
+
+## Shepherds make the copies
+
+The worker made the copies on its own threads, two at a time, and the other slots waited. Now each shepherd makes the copies that its task lacks, and the worker only watches them.
+That took the job from 3.8 to 4.0 GB/s to 4.5 to 5.0, or **1.03 to 1.16 times as long** as with no calibrations: [the table](where-the-time-goes.md#one-machine). The other changes of that table were not timed apart.
+
+That buffer held half of the files. With a quarter, on an overloaded host, the job took 0.90, 1.49 and 1.54 times as long, and the slots had no ready task.
+Calibrations make the tasks linked, so the guard allows for a gap of the largest file on each node. In a smaller copy of that job the guard set 42% of the buffer aside, and had no headroom left. Only a buffer of a few dozen files meets this.
 
 ## Mirrors
 

@@ -49,4 +49,4 @@ In the first run on 204 machines, the leader's machine stood still for about 3 s
 Each time the old link ended, and the leader took back all the reads of that node at once. So the drives skipped about a third of their next 30 files, with a seek of up to 3 s for each gap.
 The next leader swept each cartridge from its start, and went back for those files. With the kills, that cost about 170 GB, or 24 s of all drives.
 
-A node now keeps its reads for 2 s. A dead node's reads are taken back that much later, which wastes at most 2 s of each drive that reads for it just then.
+A node now keeps its reads for 2 s (`tests/core/buffer/test_pacing.py`). A dead node's reads are taken back that much later, which wastes at most 2 s of each drive that reads for it just then.

@@ -5,7 +5,7 @@
 
 ## Leases
 
-After a burst of one second, the leader left 20 ms between two appends with commits, so that commits would share an append. A program that waits for each commit has nothing to add in that time. So it made exactly 50 a second.
+After a burst of one second, the leader left 20 ms between two appends with commits, so that commits would share an append. A program that waits for each commit has nothing to add in that time. So it could not pass 50 a second.
 
 The leader now skips that pause after an append with a lease's commit. We rejected skipping it after every append with a single commit: a site with 240 commits a second would then make 240 appends, and not 50.
 
@@ -20,3 +20,13 @@ So a fetch of 2,000 outputs or more now uses one process for each thousand, and 
 
 ## What each gains
 
+On a 32-core VM with TLS, in turns with `d2cb9270`. The two jobs ran side by side, and a fetch includes the command's start.
+
+| a second | before | now |
+| --- | --- | --- |
+| 6,000 outputs of 0.5 MB fetched | 346, 370, 374 | 1,291, 1,201, 1,303 |
+| 500 leases, one at a time | 49, 47, 53 | 56, 55, 57 |
+
+**Leases gained little, so the pause was not the only limit.** On a loaded machine a commit then took 2.7 ms to store and 12.8 ms to get its verdict, which is the append to etcd and the witnesses. With 64 threads, 194 leases committed in a second there.
+
+Delivery has no figure: those runs reached their time limit before it ended.

@@ -110,6 +110,50 @@ A file took 7 s to read and 18 s to arrive, so a drive needs about 4. That buffe
 The two failed attempts found their input gone, at about 105 s, before any kill. The cause was not found.
 After the failover, `status` showed each drive at half of its rate: it divides what the new leader has seen by the time since the mount.
 
+## The third table
+
+[Five changes for slow receivers](slow-receivers.md) came next. **The job now holds 6.93 GB/s of the 7.00 that 24 drives give, for five minutes, while the leader and a storage node are killed. With 26 drives it holds 7.49.**
+The largest change was to the simulated drive, which now sends ten files at a time, as CTA's does.
+
+The 204 machines were 48 tape servers, 80 storage nodes, 72 workers with 4 slots, 3 coordinators and a head, of the earlier sizes. Each column is one run. Bare TCP brought 12.7 GB/s to the storage nodes and 18.8 to the workers, just before the last column's run.
+
+| files of 250 MB | 24 drives, before the last two changes | 24 drives | 26 drives |
+| --- | --- | --- | --- |
+| size | 2,578 GB, 15,090 tasks | the same | 2,820 GB, 16,360 tasks |
+| the drives' rate, GB/s | 7.00 | 7.00 | 7.58 |
+| staged from 60 to 360 s, GB/s | 6.45 | **6.93** | **7.49** |
+| removed after the last commit in that time, GB/s | 6.48 | 6.95 | 7.56 |
+| the worst 30 s of those, staged | 4.82 | 6.36 | 6.95 |
+| the leader and a node were killed at | 172 s | 168 s | 172 s |
+| took; the limit | 442; 373 s | 418; 373 s | 411; 377 s |
+| drives: reading; mounting; waiting, moving or finished | 90; 1; 9% | 95; 1; 4% | 94; 1; 5% |
+| slots: fetching; running and storing; in attempts that lost; without a task | 47; 3; 1; 49% | 47; 3; 0; 50% | 53; 3; 1; 43% |
+| median storage node: our CPU; the tunnel; stolen; idle | 8; 26; 6; 58% | 8; 27; 7; 57% | 9; 29; 6; 53% |
+| a file arrives: typical; slowest 1% | 2.9; 10.4 s | 2.8; 8.8 s | 3.0; 11.0 s |
+| failed attempts; reads for each file | 0; 1.000 | 0; 1.000 | 1; 1.001 |
+| outputs read back, and right | all | all | all |
+
+The first column met [a stall of the leader's machine](slow-receivers.md#a-change-of-route-cost-170-gb). The later runs met none, so only a test shows that cure. We did not look into the one failed attempt.
+What is left of the gap to 7.00 is about 20 GB, in the half minute after the kills.
+
+**Files of 2 GB rose from 3.6 to 5.6 to 6.3 GB/s,** in a run of 176 s with no fault and unchecked outputs. A file took 15 s to arrive, and the buffer of 360 files was under 21% staged. The drives still stood for a tenth of the time, and we did not find out why.
+
+### One machine
+
+`bench/short_tasks.py --files 240 --file-mb 200 --cap 0.5` on a 32-core EPYC VM with TLS, in turns with `d2cb9270`. Every output's SHA-256 in the catalog was checked.
+
+| GB/s | first round | second | third | target |
+| --- | --- | --- | --- | --- |
+| no calibrations | 5.20 | 5.16 | 5.12 | 6, missed |
+| three calibrations of 100 MB | 4.47 | 4.96 | 4.99 | |
+| so they take this many times as long | 1.16 | 1.04 | 1.03 | 1.15 |
+| the same job before [shepherds made the copies](shared-inputs.md#shepherds-make-the-copies) | 3.88 | 3.76 | 3.98 | |
+
+With no calibrations 29 of 32 cores are busy, at 5.5 CPU-seconds a GB. So [the processor is still the limit](memory-passes.md#the-roofline).
+
+Files of 0.5 MB went at 1,020 to 1,296 a second with a command, and 1,198 to 1,893 with a function, with the new scheduler. The low figures are from overloaded hosts. **Both targets are still missed.**
+In the middle of the best run, functions made 2,508 a second. A function costs 12 CPU-ms a file, which allows 32 cores 2,700. Two trials gained nothing: not binding a function to a core (1,326 to 1,740), and fetching twice as far ahead (1,079 to 1,803).
+
 ## Helix in full, with the new scheduler
 
 This is the first table's scenario, with the steering as it was when [batches](sweeps-in-batches.md) came. The referee found no violation.
@@ -132,7 +176,7 @@ The drives read at 98.5% of their rate over the whole run, so the schedule has l
 One machine cannot carry 7 GB/s through three hops, and has no slow node, slow link or long tail.
 
 1. What does a link carry for each core? On 14 machines a storage node took in 0.11 to 0.19 GB/s while it sent about 0.4, with 2 cores or with 4. So many small machines are the cheapest way to 7 GB/s.
-2. Does the whole job hold 7 GB/s, with three overlapping campaigns and shared calibrations, and under faults? The two tables answer that.
+2. Does the whole job hold 7 GB/s, with three overlapping campaigns and shared calibrations, and under faults? The three tables answer that.
 
 ## Mistakes
 
