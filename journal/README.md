@@ -268,3 +268,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [room-beside-the-sick](room-beside-the-sick.md) | Mending the room rules where the old tests had been weakened |
 | [blame-from-evidence](blame-from-evidence.md) | Blame from evidence |
 | [tables-with-the-steering](tables-with-the-steering.md) | The manual's tables, with the steering |
+| [ways-out](ways-out.md) | Leases and fetches of many small outputs |
