@@ -54,7 +54,7 @@ Another model restored the rows, and ran them. [room-beside-the-sick.md](room-be
 The rows of `tasks_that_come_due_together`, `a_rush_of_requests` and `trusts_the_disks` went with the work on the leader's pauses and on the storage nodes.
 A node now checks a large output's [XXH3-128](one-pass-of-sha-256.md), and `test_errands.py` asserts that.
 
-The rows of `tasks_that_come_due_together` and `a_rush_of_requests` have been restored as counts, and [what they showed is mended](short-steps.md).
+The first two of those tests have been restored as counts, and [what they showed is mended](short-steps.md).
 
 ## As strict
 

@@ -8,7 +8,7 @@ The tables of [performance.md](../docs/performance.md#scheduling) were all the o
 | `helix`, `tight`, `stalled`, and the requests | `5a3c4f27` |
 | The other workloads | As `5a3c4f27`, but before the changes to shares and to the reserves of room |
 
-`late`, `slow` and the random sites were not run. `monday` was stopped unfinished, after 13 CPU-minutes on a busy machine. The old scheduler took 6.
+`late`, `slow` and the random sites were not run.
 
 ## The misses
 
