@@ -150,7 +150,7 @@ class Need:
     served_at: float = -math.inf  # when its last turn began
     usual_slots: int = 0
     uptime: float = 1  # of its workers, over the last days
-    catches_up: bool = False  # its workers have come back from an outage, and outpace the drives
+    stock_bytes: float = 0  # the backlog that is of use, if its workers come and go
     tickets: dict[Library, int] = field(default_factory=dict)  # its valid entries in the queues
     nap_s: float = 0
     wake_at: float = math.inf

@@ -354,7 +354,8 @@ class Room:
         """Return whether there is ample room for a campaign whose workers come and go, or for all
         that the campaign lacks while tape has no other use.
         """
-        if need.catches_up and not (need.queue.failing or need.queue.campaign.facts.paused):
+        is_well = not (need.queue.failing or need.queue.campaign.facts.paused)
+        if need.backlog_bytes < need.stock_bytes and is_well:
             idle_bytes = self._books.pinned_bytes + self.backlog_bytes + need.unready_bytes
             if idle_bytes < PREFETCH * self._scale.cap_bytes:
                 return True

@@ -23,6 +23,7 @@ STARVING, SATED = 0.9, 1.3  # of what a campaign's slots can take: the supply at
 OFTEN = 1 / 8  # of the sweeps: when more are cut short, a sweep may leave longer campaigns out,
 FAVOUR = 1 / 64  # if their second mounts add less than this part to their need
 STEADY = 0.95  # the least uptime of workers that have had no long outage in the last days
+STOCK_HOURS = 6  # for so long a backlog may feed workers that come and go
 FEW_READY = 8  # tasks beyond the running ones: a campaign with more lacks slots
 
 
@@ -79,8 +80,8 @@ class Turns:
         need.usual_slots = min(need.queue.slots, need.queue.max_running) or need.usual_slots
         scale, now, pace = self._scale, self._context.now, self.pace(need)
         if need.queue.slots:
-            is_fast = math.inf > pace / max(need.uptime, 1 / 2) > scale.bytes_per_s * scale.drives
-            need.catches_up = is_fast and need.uptime < STEADY and not need.is_request
+            comes_and_goes = need.uptime < STEADY and pace < math.inf and not need.is_request
+            need.stock_bytes = pace * STOCK_HOURS * scale.hour_s if comes_and_goes else 0
         wait_s = self._set_patience(need, pace)
         claim, quick = self._claim(need, pace), self.is_quick(need)
         has_enough = need.backlog_bytes and claim > (Claim.CUTS if quick else Claim.WAITS)
