@@ -1,0 +1,71 @@
+# Where the steering lost to 0.5.0, and why
+
+[The port](one-scheduler-port.md) was better than 0.5.0 in the mean, and worse in places. This entry takes those places by cause. [Mount rules](steering-under-mount-rules.md) have their own entry.
+All figures are from virtual time, and each is one run. On a bad week, 2% is noise. Tuning used seeds 1, 7, 201 and 9601, and sites from 12000 to 12095.
+
+Two measurements found every cause. One splits the drives' time into reading, locating, mounting and idling, for every six hours.
+The other prints each production's open bytes, pins, debts, room and last refusal, with a count of the visits by kind.
+
+## Relief began sweeps
+
+The product had never run the random sites with crowds. Of the 39 that both versions finished in 100 s, five ended 5 to 14% later than in 0.5.0.
+On site 12013, the one production had debts on 170 of 400 cartridges, its window was full, and its median visit read for 11 minutes.
+
+Relief opens the tasks around old pins, which lie all over the archive. Their inputs were marked as leads, so a drive that paid them swept on, and called further drives.
+Each such front made new pins for the next relief. Relief also mounted a cartridge to free half a minute of reading.
+
+| First nine days: the productions' mounts | Site 12013 | Site 12049 | `scattered` |
+| --- | --- | --- | --- |
+| as it was | 1,376 | 3,785 | 3,743 |
+| no relief, which lets pins pass half the cap | 617 | 2,481 | 3,416 |
+| a mount must free a 1,000th of the cap, not a 4,000th | 644 | 2,837 | 3,549 |
+| relief's debts begin no sweep (a) | 611 | 4,344 | 3,732 |
+| **both** (a) | 573 | 2,568 | 2,703 |
+| no far debt begins a sweep | 1,688 | | |
+| debts are paid at a 16th of the room, not a 96th | 1,116 | | |
+| a window of 90%, not 55% | 694 | | |
+
+(a) Early reads also go on until 2% of the cap is free, not 8%. A production's window leaves 6%, so on a site without requests they had been refused most of the time.
+
+Site 12013 went from 22.7 days to 20.9 (0.5.0: 21.0), and `scattered` with 1,200 cartridges from 14.22 to 13.99 (13.81).
+Site 12049 went from 15.0 to 14.0 (14.2), and back to 14.6 with later changes. Its production's own pins pass their limit there, and its tasks then open in the line's order.
+The first guess was that far followers swept too readily. Forbidding that only turned sweeps into errands.
+Letting early reads take 40% of the cap on a site with requests moved three sites by -2 to +1%, and was dropped.
+
+## Two limits multiplied
+
+In `beamlines`, the late beamlines ran a third of their slots while a quarter of the cap was free. Their room was the free room, less 3/16 of the cap for the quick checksum pass, *times* what they had earned beside a sick campaign.
+The room is now the lesser of the two limits. Seed 201 went from 4.27 days to 4.03 (0.5.0: 4.26), and seed 7 on serpentine tape from 4.52 to 4.27 (4.17). In `crush`, for which the 3/16 exist, `reco` still ends on day 22.4.
+In `dominoes`, `reco` went from day 33.5 to 38.5, with a target of 41.5. That figure has a cliff: on day 30 the urgent campaigns recover, and go first. At half the size, the old formula gave 42.9 and the new one 40.1.
+
+## Short campaigns ended with the long one
+
+A short campaign's sweep read the whole cartridge for the long campaign too. 0.5.0 read only the short campaign's files, and paid for that in locates.
+A sweep now skips a stretch that only longer campaigns read, if the stretch takes over eight mounts' time. It does so only where sweeps are often cut anyway, since second mounts would cost Helix about 1%.
+
+| Seed 201: the last end; the mean end | 0.5.0 | No skipping | **Stretches of 8 mounts** | Of 20 |
+| --- | --- | --- | --- | --- |
+| `trains` | 5.81; 4.11 | 5.17; 5.05 | 5.33; 4.57 | 5.28; 5.00 |
+| `biobank` | 4.71; 2.73 | 4.53; 3.24 | 4.61; 2.75 | 4.57; 2.81 |
+
+This is a trade: 10 to 15% of the mean end for 2 to 3% of the last. In `trains`, three runs are interleaved file by file, so 0.5.0's mean end costs a further 9% of the last end.
+
+## Workers that come and go
+
+`films` is a new bad week, whose main pool is away for six hours a day. The drives idled while the buffer was a quarter full, since a stalled campaign gets little room.
+That limit suits a campaign that may never return. Once a production's workers have come back from an outage, it may now stock six hours of input, within half the cap.
+`films` went from 4.11 days to 3.85 (0.5.0: 3.96). The first form applied only to workers that outpace all drives.
+`nights` missed that by a little, had its debts dropped each day, and took 43.4 days against a target of 42.5. It takes 43.1 with a stock of two hours, and 42.1 with six.
+
+## Shares
+
+In `series`, the production took its 30% of the drives in the middle of a burst of requests, though it had had more than that over the day. Drives are now kept for a party only if its day's use is under its share.
+The p99 wait went from 152 minutes to 125, and the end from 2.56 days to 2.58. `express.py` has 120 and 2.58.
+In `flood`, the light groups' p99 wait is 44.6 minutes, against 44.4 for `express.py` and 410 for 0.5.0. The port's figure of "no gain" was the flood's own stretch, which is 430 to 450 under all three.
+
+Five owners of one group, each light, took nine tenths of the drives from a group with an equal share. A group's needs of 1 to 3 hours now count together.
+
+## A need counts its moves
+
+For a campaign with one input a task, the moves and the time for each file are sampled on eight of its cartridges. Its gain was not measured alone in the product.
+With it, small requests changed their order in one test's scene, so campaigns of up to 64 tasks are left out. Their cost is mostly mounts.
