@@ -622,7 +622,7 @@ class Room:
             if not frees and (other := self._find_clogged(need, task, new)):
                 return self._behind_the_pins(need, other, task) or Refusal(Cause.PINS, other)
             spare_bytes = self._scale.cap_bytes - self.line.width_bytes
-            if self._ahead_bytes() + sum(map(size, pins)) > AHEAD_PART * spare_bytes:
+            if not frees and self._ahead_bytes() + sum(map(size, pins)) > AHEAD_PART * spare_bytes:
                 return Refusal(Cause.TURN, need)
         return None if self._is_granted(new) else Refusal(Cause.TURN, need)
 

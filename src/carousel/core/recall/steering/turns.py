@@ -190,6 +190,9 @@ class Turns:
         """Return whether the campaign's sweeps leave the other's files out."""
         if need.party is not other.party and (need.is_request or other.is_request):
             return True  # a turn is charged to its owner's party
+        shares_slots = need.queue.pools == other.queue.pools and not self.is_quick(need)
+        if shares_slots and self._room.is_backed_up(other, 1 / 4):
+            return False  # or the pool would fill with the tasks of shared files, and drives idle
         scale = self._scale
         mounts_s = scale.toll_s * len(need.stops) / scale.drives
         is_cheap = self.cut_part > OFTEN and mounts_s < FAVOUR * other.need_s
