@@ -103,7 +103,7 @@ Read: `Serpentine`, `tour_bound` and their callers in `bench/referee.py`, the en
 - **Effect.** `entries_s` takes the file before it in the list for the nearest, and charges a move that is not needed. Four files had a bound of 65.39 s, and took 57.79 s. With the empty file sorted first, the bound was 53.16 s.
 - **Cure.** Sort by size too, in `Referee.drive_seconds`.
 
-Both are seconds in runs of days, so they should move no published score.
+Both are seconds in runs of days, so they should move no published score. Both cures were applied, each with a test.
 
 ### What held
 

@@ -61,7 +61,7 @@ These variants were tried on seed 7, so `trains`, `weather` and `beamlines` belo
 | and two more sweeps stand queued, which was dropped | 8.59; 1,470 | 5.37; 192 |
 | **the second row, and the visit stays open for others to follow** | 5.86; 140 | 4.89; 119 |
 
-The cuts cost mounts, so five weeks end 1 to 22% later than with the first port, in which requests waited for many hours. `beamlines` and `seismic` end later than in 0.5.0 and the model. The cause was not found.
+The cuts cost mounts, so five weeks end 1 to 22% later than with the first port, in which requests waited for many hours. `beamlines` and `seismic` end later than in 0.5.0 and the model. [A later entry](steering-under-mount-rules.md) has the cause and the cure.
 
 ## Results
 

@@ -69,3 +69,38 @@ Five owners of one group, each light, took nine tenths of the drives from a grou
 
 For a campaign with one input a task, the moves and the time for each file are sampled on eight of its cartridges. Its gain was not measured alone in the product.
 With it, small requests changed their order in one test's scene, so campaigns of up to 64 tasks are left out. Their cost is mostly mounts.
+
+## A newcomer's pins could not be freed
+
+When a linked production arrives, all of its files that are on disk become pins. On site 1167 they came to 78% of the cap, and stayed for four days.
+Pins out of turn stop at about three quarters, and that limit also refused relief's tasks, which add one pin and free many. The fault was old, and the higher price of relief only moved this site into it.
+Relief now passes that limit, though not the guard. The pins were at 12% within a day, and the site went from 41.1 days to 37.7, with a bound of 35.6.
+Three guesses came first and changed nothing: a lower price for a campaign with many pins, more room for relief, and sweeps from relief's debts while pins take half the cap.
+
+## An urgent production filled the pool
+
+In `urgent`, the skim reads only its own files, and two other campaigns run on each of those too. The likely cause of the idle drives is that this mix needs more slots than the pool has.
+A production that is not quick now reads for another on the same pools once that one's backlog is at a quarter of its limit.
+With 1,200 cartridges, the site ends on day 13.78 and the skim on day 3.7, against 13.90 and 2.8 before, and 13.72 and 3.7 in 0.5.0. At any backlog at all, the skim took 8 days.
+At full size it took 69.2 days before, with a target of 68.3, and was not run again.
+
+## Exceptions that were switched off, each alone
+
+| Exception | Without it | |
+| --- | --- | --- |
+| A production's room is cut to the guard's least headroom | `scattered`: 5,140 mounts, against 4,327 | kept |
+| A sweep's room is the least of its riders' | `scattered`: 4,594 mounts | kept |
+| A drive that waits for room is fed before another cartridge is mounted | under 1.5% on five workloads, but 22 mounts against at most 16 in a scene with a small buffer | kept |
+
+The other exceptions were not measured.
+
+## What is still missed
+
+| Miss | Cause |
+| --- | --- |
+| `scattered` at full size takes 76.7 days and 82,000 mounts. The target is 73, and 0.5.0 takes 71.8. | The archive has about 80,000 stray bursts, so nearly each gets an errand. By day 6, pins are at the limit for early reads, 40% of the cap, and 19% are `reco`'s own. Early reads then stop, whether the file is needed soon or late. Paying debts while an eighth of the window is still free changed nothing in six days. Next, try a limit for early reads alone, with a price that rises as it fills. |
+| `seismic` has a pace of 1.25. | [No schedule is under 1.15](one-scheduler-room.md#which-waits-the-promise-forces). On seed 201 the drives idle for 0.71 day beside the broken chain, of which 0.61 is forced, and the pace's divisor is 4.11 days. Mounts take 0.51 day: 3% of the drives with no requests, and up to 21% in office hours. |
+| `sky` has a pace of 1.23. | On seed 201, against a divisor of 3.71 days: reading took 3.47, with 0.21 of second reads for the late pass; locates 0.51; mounts 0.41; and the last tasks 0.2. While the stacking is slow, calibration reads every other field, which costs a 12 s locate for every second file of 42 s, on both passes. By that estimate 0.35 day of the locates is forced, and no schedule is much under 1.10. That is no proof. |
+| `reco` ends on day 27.3 in `conditions`. The target is 27.0. | Its bound is 24.0, and the other campaign shares the drives for its three healthy days. Not traced further. |
+| `interrupted` takes 16.2 days, against 15.0 in 0.5.0. The target is 16.5. | The drives idle for 14%. The model's entry blames the window of 55%. Not traced in the product. |
+| On site 12010, healthy requests wait up to four days. In 0.5.0 they wait three. | A production of priority 5 holds 14.6 of their pool's 16 slots, and the site has no groups. |
