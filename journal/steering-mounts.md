@@ -74,7 +74,7 @@ With it, small requests changed their order in one test's scene, so campaigns of
 
 When a linked production arrives, all of its files that are on disk become pins. On site 1167 they came to 78% of the cap, and stayed for four days.
 Pins out of turn stop at about three quarters, and that limit also refused relief's tasks, which add one pin and free many. The fault was old, and the higher price of relief only moved this site into it.
-Relief now passes that limit, though not the guard. The pins were at 12% within a day, and the site went from 41.1 days to 37.7, with a bound of 35.6.
+Relief now passes that limit while pins take over half the cap. It never passes the guard. The pins were at 12% within a day, and the site went from 41.1 days to 37.7, with a bound of 35.6.
 Three guesses came first and changed nothing: a lower price for a campaign with many pins, more room for relief, and sweeps from relief's debts while pins take half the cap.
 
 ## An urgent production filled the pool
@@ -104,3 +104,31 @@ The other exceptions were not measured.
 | `reco` ends on day 27.3 in `conditions`. The target is 27.0. | Its bound is 24.0, and the other campaign shares the drives for its three healthy days. Not traced further. |
 | `interrupted` takes 16.2 days, against 15.0 in 0.5.0. The target is 16.5. | The drives idle for 14%. The model's entry blames the window of 55%. Not traced in the product. |
 | On site 12010, healthy requests wait up to four days. In 0.5.0 they wait three. | A production of priority 5 holds 14.6 of their pool's 16 slots, and the site has no groups. |
+
+## Results on seeds that were not tuned on
+
+Each cell has 0.5.0, and then the steering. Seed 202 is from the port's report, and seed 401 is new. Each ran once, and the steering had no violation.
+The runs predate one change: relief passes the limit on pins out of turn only while pins take over half the cap. The four rows marked (b) also lack the feeding of a waiting drive.
+
+| Week | Pace | Mean end, days | p99 wait, minutes | Slowest urgent campaign, hours |
+| --- | --- | --- | --- | --- |
+| `trains` 202 | 1.28, 1.14 | 4.04, **4.59** | 51, 50 | 22.9, 2.8 |
+| `weather` 202 | 1.26, 1.12 | 4.91, 4.55 | 1,594, 43 | 26.1, 2.4 |
+| `sky` 202 | 1.47, **1.24** | 4.75, 4.41 | 54, 54 | 28.5, 1.6 |
+| `biobank` 202 | 1.06, 1.01 | 2.74, 2.60 | 47, 48 | 7.0, 2.1 |
+| `beamlines` 202 | 1.21, 1.13 | 3.68, 3.61 | 371, 63 | 4.2, 2.3 |
+| `seismic` 202 | 1.32, **1.26** | 5.36, 5.16 | 964, 41 | 15.8, 2.1 |
+| `films` 401 | 1.20, **1.18** | 2.73, 2.65 | 61, 61 | 1.8, 1.8 |
+| `radio` 401 | 1.17, 1.13 | 3.66, 3.51 | 531, 51 | 20.4, 2.1 |
+| *Seed 401, on serpentine tape and under mount rules* | | | | |
+| `trains` (b) | 1.32, 1.29 | 4.14, **4.92** | 616, 122 | 20.5, 5.3 |
+| `sky` (b) | 1.91, 1.38 | 5.77, 4.85 | 308, 119 | 36.0, 2.4 |
+| `beamlines` (b) | 1.45, 1.42 | 4.42, 4.09 | 326, 117 | 11.2, 2.3 |
+| `seismic` (b) | 1.44, 1.35 | 5.35, 5.53 | 1,173, 107 | 22.1, 3.0 |
+| `films` | 1.26, 1.22 | 2.78, **3.16** | 463, 117 | 13.3, 2.8 |
+| `weather`, the steering only | 1.28 | 4.90 | 128 | 3.7 |
+| `biobank`, likewise | 1.04 | 2.86 | 240 | 3.5 |
+| `radio`, likewise | 1.18 | 3.72 | 110 | 2.6 |
+
+Without mount rules, the p99 stretch is 1.3 to 1.6. In the four weeks whose calm week was run, the urgent campaign takes 0.9 to 1.2 times its calm time.
+`sparse` with 300 cartridges and 112 wraps takes 0.41 day, which is under 10 hours. The 100 random sites were not all run: each takes over a minute of CPU.

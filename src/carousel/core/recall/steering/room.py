@@ -622,7 +622,9 @@ class Room:
             if not frees and (other := self._find_clogged(need, task, new)):
                 return self._behind_the_pins(need, other, task) or Refusal(Cause.PINS, other)
             spare_bytes = self._scale.cap_bytes - self.line.width_bytes
-            if not frees and self._ahead_bytes() + sum(map(size, pins)) > AHEAD_PART * spare_bytes:
+            most_bytes = AHEAD_PART * spare_bytes
+            is_trapped = frees and self._books.pinned_bytes > PINNED * self._scale.cap_bytes
+            if not is_trapped and self._ahead_bytes() + sum(map(size, pins)) > most_bytes:
                 return Refusal(Cause.TURN, need)
         return None if self._is_granted(new) else Refusal(Cause.TURN, need)
 
