@@ -87,6 +87,28 @@ async def test_small_visits_grow_old_together_unless_the_site_forbids_it(tmp_pat
     assert_clean(rig)
 
 
+async def test_a_visit_with_a_long_queue_of_copies_ends_after_the_last(tmp_path, monkeypatch):
+    """The leader would give up the queued reads, and order them again behind the same queue."""
+    monkeypatch.setattr(gateway, "BACKED_UP_COPIES", 2)
+    copy, queued, may_copy = gateway.Copier.copy, [], asyncio.Event()
+
+    async def in_its_turn(*arguments):
+        queued.append(arguments)
+        await may_copy.wait()
+        return await copy(*arguments)
+
+    monkeypatch.setattr(gateway.Copier, "copy", in_its_turn)
+    async with connected(tmp_path, "eos", [SMALL] * 4) as rig, rig.tape():
+        reads = rig.recall(1, "T0")
+        await until(lambda: len(queued) == len(reads))
+        await asyncio.sleep(0.3)
+        ended_early = rig.ended()
+        may_copy.set()
+        await rig.check_bytes(reads)
+        await until(lambda: rig.ended() == [1])
+    assert not ended_early
+
+
 async def test_413_and_429_only_slow_it_down(tmp_path):
     quirks = {"request_files": 2, "open_requests": 2}
     async with connected(tmp_path, "dcache", quirks=quirks) as rig, rig.tape():

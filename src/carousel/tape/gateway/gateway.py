@@ -48,6 +48,9 @@ MAX_SLOWED_TRIES = 8  # downloads while all fail, since giving a file up costs a
 MAX_UNLISTED_POLLS = 10  # a site may take a moment to list a new request; then it has lost it
 FULL_POLL_EVERY = 10  # the polls between stop at the oldest request that is still unfinished
 TOP_UP_FRACTION = 0.25  # a short request waits until it would add this much to the site's queue
+# A visit that has had so many copies under way ends only after the last. The leader gives up reads
+# that come long after their visit's end, and would order them again behind the same queue.
+BACKED_UP_COPIES, BACKED_UP_POLL_S = 256, 0.05
 INHERIT_S = 10.0  # from the first leader, until holds from before a restart are given up
 OVERDUE_FRACTION = 1 / 2  # of the bytes and the requests: overdue ones past this are cancelled
 # Of `staged_bytes`: more for a cartridge whose uncancelled requests the site may yet serve in time.
@@ -232,7 +235,9 @@ class Gateway:
             if await _set_before(visit.wake, self._due_s(visit)):
                 continue
             if not visit.requested and not visit.waiting:
-                break
+                if not (visit.is_backed_up and visit.copying):
+                    break
+                await self._pause(BACKED_UP_POLL_S)
             if visit.requested and time.monotonic() >= self._turns.poll_due_s(visit):
                 late = self._turns.is_overdue(visit)
                 await self._poll(visit, whole=late)
@@ -484,7 +489,13 @@ class Gateway:
 
     def _start_copy(self, job: Job, hold: Hold | None = None, news: News = NEVER_STAGED) -> None:
         self._busy += 1
-        self._tasks.create_task(self._copy(job, hold, news))
+        (visit := job.visit).copying += 1
+        visit.is_backed_up |= visit.copying > BACKED_UP_COPIES
+
+        def ended(_: object) -> None:
+            visit.copying -= 1
+
+        self._tasks.create_task(self._copy(job, hold, news)).add_done_callback(ended)
 
     async def _copy(self, job: Job, hold: Hold | None, news: News) -> None:
         """A hold that is not `named` after our request is a count, which eviction has wiped."""

@@ -66,6 +66,8 @@ class Visit:
         self.request_files = request_files  # the most in its next request
         self.paused_until_s = 0.0  # of its next request, while all are slowed
         self.polls = self.files = self.bytes = 0
+        self.copying = 0  # of its files, from the site to the nodes
+        self.is_backed_up = False  # those have been very many
 
     @property
     def requested_bytes(self) -> int:
