@@ -44,7 +44,7 @@ from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.site_facts import SiteFacts
 from carousel.core.catalog.steps import Ints
 from carousel.errors import NotFound
-from carousel.protocol.commands import SUPPLIER_SUFFIX, SUPPLY
+from carousel.protocol.commands import MAX_INPUTS_PER_TASK, SUPPLIER_SUFFIX, SUPPLY
 from carousel.protocol.worker import Result
 
 COMMITTED = int(TaskState.COMMITTED)
@@ -556,7 +556,8 @@ class Catalog:
             self._commit(campaign, results, unclaimed)
             if not campaign.facts.counts[0] and campaign.ended:
                 campaign.facts.finished_at = record.at
-        return unclaimed
+        has_folders = len(unclaimed) > MAX_INPUTS_PER_TASK * len(record.results)
+        return np.array(unclaimed, np.int32) if has_folders else unclaimed  # released in portions
 
     def _commit(self, campaign: Campaign, results: list[Result], unclaimed: list[int]) -> None:
         claims, sizes, node_ids = self.files.claims_at, self.files.size.data, self.node_ids

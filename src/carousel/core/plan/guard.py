@@ -202,6 +202,13 @@ class Guard:
             return True
         return due <= self._seen and size <= left_bytes
 
+    def grant_all(self, files: Ints) -> bool:
+        """Whether these files may be read together. One file is asked about for each turn."""
+        early = self._new_and_early(files)
+        size = int(self._files.size[early].sum())
+        firsts = early[np.unique(self._fallback.due[early], return_index=True)[1]]
+        return not self.bars_any(files) and all(self.grant(it, size) for it in firsts.tolist())
+
     @property
     def need_bytes(self) -> int:
         """The room that the fixed order keeps for itself, and what is on disk ahead of its turn."""
@@ -230,15 +237,18 @@ class Guard:
             self._add(self._due[file], size)
             self._sure_bytes -= size
 
-    def catch_up(self, on_disk: Ints) -> bool:
-        """Count the copies that came without asking. Say whether the invariant is still sure."""
-        known = on_disk[on_disk < len(self._due)]
-        new = distinct(self._early_among(known[~self._early[known]]))
-        if not len(new):
-            return self._promised_bytes <= 0 or self.headroom_bytes(0) >= 0
-        self._early[new] = True
+    def count_all(self, files: Ints) -> None:
+        """Do as `count` for many distinct files."""
+        self._early[new := self._new_and_early(files)] = True
         self._add_all(self._fallback.due[new], sizes := self._files.size[new])
         self._sure_bytes -= int(sizes.sum())
+
+    def catch_up(self, on_disk: Ints) -> bool:
+        """Count the copies that came without asking. Say whether the invariant is still sure."""
+        new = distinct(self._new_and_early(on_disk))
+        if not len(new):
+            return self._promised_bytes <= 0 or self.headroom_bytes(0) >= 0
+        self.count_all(new)
         if self._sure_bytes < 0:
             self._measure()
         return self._sure_bytes >= 0
@@ -291,6 +301,10 @@ class Guard:
 
     def is_new_and_early(self, file: int) -> bool:
         return file < len(self._due) and self._due[file] > self._head and not self._early_at[file]
+
+    def _new_and_early(self, files: Ints) -> Ints:
+        known = files[files < len(self._due)]
+        return self._early_among(known[~self._early[known]])
 
     def _early_among(self, files: Ints) -> Ints:
         known = files[files < len(self._due)]

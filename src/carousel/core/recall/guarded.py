@@ -176,7 +176,9 @@ class Guarded(ABC):
             return None
         (campaign, task), closed, live = first, self.closed, self._queues.swept.values()
         halted = self.halted()
-        lacking = [file for file in campaign.inputs(task) if file not in self._buffer.by_file]
+        may_be_shut = closed or (self.plan and len(self.plan.demand.barred))
+        inputs = campaign.inputs(task) if may_be_shut else ()
+        lacking = [file for file in inputs if file not in self._buffer.by_file]
         shut = bool(closed) and not closed.isdisjoint(map(self._media.cartridge, lacking))
         if self.plan and len(barred := self.plan.demand.barred):
             shut |= bool(np.isin(lacking, barred).any())

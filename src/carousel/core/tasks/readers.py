@@ -21,6 +21,7 @@ MAX_MERGED = 2**20  # pairs of a file and a task: a merge happens on the loop
 TABLE_SPAN = 16  # a large run has a table by file, unless its files lie this thinly
 RANGE_FILES = 64  # it has a list of ranges instead, if they are so long on average
 FEW_SEARCHED = 8  # files are quicker to search a run for one by one
+FEW_SPLIT = 256  # files with up to so many readers are split with arrays, if there are more such
 FEW_FILES = 128  # are quicker to pair with their readers one by one
 
 Pair = tuple[int, int, int]  # a file's place among those asked for, a campaign and a task
@@ -249,6 +250,20 @@ class Readers:
                 for campaign, its in _by_campaign(run, slice(start, end)):
                     yield campaign, run.tasks[start:end][its]
 
+    def first_alike(self, files: Ints) -> Ints:
+        """Return for each file the place where its run of files with the same readers begins."""
+        begins = np.arange(len(files)) == 0
+        for run in self._runs:
+            starts, counts = run.rows(files)
+            begins[1:] |= (counts[1:] != counts[:-1]) | (counts[1:] > WIDE_READERS)
+            places = np.flatnonzero(~begins)
+            own, before = (spans(starts[it], counts[places]) for it in (places, places - 1))
+            differs = (run.tasks[own] != run.tasks[before]) | (
+                run.campaigns[own] != run.campaigns[before]
+            )
+            begins[places.repeat(counts[places])[differs]] = True
+        return np.maximum.accumulate(np.arange(len(files)) * begins)
+
     def pairs(self, files: list[int]) -> tuple[Iterable[Pair], list[int]]:
         """Return the readers of these files in their order, and apart the files that are wide."""
         if len(files) >= FEW_FILES:
@@ -317,6 +332,11 @@ def _split_wide(run: Run, starts: Ints, counts: Ints, files: Ints, most: int) ->
     """Split the rows of each file that has more than `most` into one stretch for each campaign."""
     wide = counts > most
     parts = [(starts[~wide], counts[~wide], files[~wide])]
+    if len(few := np.flatnonzero(wide & (counts <= FEW_SPLIT))) > FEW_SPLIT:
+        rows, its = spans(starts[few], counts[few]), few.repeat(counts[few])
+        firsts = run_starts(its.astype(np.int64) << 32 | run.campaigns[rows])
+        parts.append((rows[firsts], np.diff(firsts, append=len(rows)), files[its[firsts]]))
+        wide[few] = False
     for start, count, file in zip(starts[wide], counts[wide], files[wide], strict=True):
         firsts = run_starts(run.campaigns[start : start + count])
         parts.append((start + firsts, np.diff(firsts, append=count), np.full(len(firsts), file)))

@@ -6,6 +6,7 @@ Nothing here is durable, or enters the proof: `recount` finds marks and pins fro
 
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
+from itertools import groupby
 
 import numpy as np
 
@@ -17,8 +18,9 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.media import Media
-from carousel.core.recall.steering.needs import OPEN, OUT, WAITING, Need, Party
+from carousel.core.recall.steering.needs import OPEN, OUT, WAITING, Need, Party, Refusal
 from carousel.core.tasks.queues import TaskQueues
+from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 
 HUB_READERS, HUB = 16, 1 / 16  # a hub has so many unopened readers, with so much of the cap
 MANY_READERS = 2**10  # a file with more is never gone through together with its readers' inputs
@@ -67,6 +69,10 @@ class Books:
         self._count_again: set[Need] = set()  # once that is over
         self._portion = min(self._buffer.portions.files, MAX_COUNTED)
         self._claimants: dict[int, Claimants] = {}
+        # Of the present step, for tasks with over MAX_INPUTS_PER_TASK, which read folders:
+        self.folder_refusals: dict[tuple[Need, int, bool, bool], Refusal] = {}
+        self.folder_inputs_opened = 0
+        self.has_put_off_a_folder = False
 
     @property
     def free_bytes(self) -> int:
@@ -81,7 +87,7 @@ class Books:
 
     def weight(self, need: Need, files: Iterable[int]) -> float:
         """Return a task's part of its inputs, which it may share with the campaign's others."""
-        size = self._files.size.item
+        size = self._files.size.data.__getitem__
         return float(sum(map(size, files))) * need.queue.distinct + 1
 
     def measure(self) -> None:
@@ -99,11 +105,24 @@ class Books:
 
     def begin_step(self) -> None:
         self._claimants.clear()
+        self.folder_refusals.clear()
+        self.folder_inputs_opened, self.has_put_off_a_folder = 0, False
 
     def claimants(self, file: int) -> Claimants:
         if file not in self._claimants:
             self.look_up([file])
         return self._claimants[file]
+
+    def distinct_claimants(self, files: list[int]) -> list[Claimants]:
+        """Return the claimants of distinct files. Many files with the same readers share theirs."""
+        if len(files) <= MAX_INPUTS_PER_TASK or not (readers := self._queues.readers):
+            return list(map(self.claimants, files))
+        known = self._claimants
+        if len(unknown := np.array([file for file in files if file not in known], np.int32)):
+            firsts = unknown[readers.first_alike(unknown)]
+            self.look_up(distinct(firsts).tolist())
+            known.update(zip(unknown.tolist(), [known[it] for it in firsts.tolist()], strict=True))
+        return list(dict.fromkeys(map(known.__getitem__, files)))
 
     def look_up(self, files: list[int]) -> None:
         """Find the claimants of many distinct files at once, which is quicker."""
@@ -194,7 +213,9 @@ class Books:
         """Book all inputs. The debts are owed to the task's campaign and to the sponsor."""
         inputs, counted = need.queue.campaign.inputs(task), self._buffer.counted_at
         new, weight = self.unbooked(inputs), self.weight(need, inputs)
-        for file in new:
+        is_folder = len(new) > MAX_INPUTS_PER_TASK
+        whole = self._book_many(new, sponsor, as_guest) if is_folder else ()
+        for file in () if is_folder else new:
             self._book(file, sponsor, as_guest)
         if need.linked:
             need.mark_at[task], need.open_tasks = OPEN, need.open_tasks + 1
@@ -203,13 +224,13 @@ class Books:
             if need.linked:
                 need.unready_bytes += weight
                 self.unready_bytes += weight
-            for file in missing:
-                self.owe(file, need, weight / len(missing))
-                if sponsor is not need:
-                    self.owe(file, sponsor, weight / len(missing))
+            self._owe_all(missing, list(dict.fromkeys((need, sponsor))), weight / len(missing))
             self._note_fronts(need, task, missing)
             for file in new if need.pins else ():
                 self._note_hub(need, file, weight)
+        for other, its_task in whole:
+            if other.mark_at[its_task] == WAITING:
+                self.open(other, its_task, sponsor)
         self._open_the_booked(new, sponsor)
 
     def pin(self, file: int, sponsor: Need, gain: float) -> None:
@@ -242,12 +263,42 @@ class Books:
         if claimants.waiting:
             if guard := self._line.guard:
                 guard.count(file, size)
-            if as_guest:
-                self.guests.add(file)
-            for need, count in claimants.waiting.items():
-                self._add_pin(need, file, count)
+            self._pin_for_the_waiting(file, claimants, as_guest)
         if sponsor.is_request and sponsor in claimants.owners:
             self.lend(file, sponsor.party)
+
+    def _book_many(self, files: list[int], sponsor: Need, as_guest: bool) -> list[tuple[Need, int]]:
+        """Do as `_book` for a folder's files. Return the tasks that now have all their inputs
+        booked. The caller opens those, so a file that only they read is not pinned.
+        """
+        self.folder_inputs_opened += len(files)
+        ids, debts, known = np.array(files, np.int32), self.debts, self._claimants
+        kinds, cartridges = self.distinct_claimants(files), self._media.cartridges(ids).tolist()
+        self.owed_on.update(zip(files, cartridges, strict=True))
+        self.owed_bytes += int(self._files.size[ids].sum())
+        for file, cartridge in zip(files, cartridges, strict=True):
+            debts[cartridge][file] = []
+        if guard := self._line.guard:
+            guard.count_all(ids)
+        readers = dict.fromkeys(pair for its in kinds for pair in its.tasks)
+        whole = {
+            (need, task): None
+            for need in dict.fromkeys(need for need, _ in readers)
+            for task in self._all_booked(need, np.array([t for n, t in readers if n is need]))
+        }
+        pinning = {its for its in kinds if its.wide or not all(it in whole for it in its.tasks)}
+        for file in [file for file in files if known[file] in pinning] if pinning else ():
+            self._pin_for_the_waiting(file, known[file], as_guest)
+        for file in files if sponsor.is_request else ():
+            if sponsor in known[file].owners:
+                self.lend(file, sponsor.party)
+        return list(whole)
+
+    def _pin_for_the_waiting(self, file: int, claimants: Claimants, as_guest: bool) -> None:
+        if as_guest:
+            self.guests.add(file)
+        for need, count in claimants.waiting.items():
+            self._add_pin(need, file, count)
 
     def lend(self, file: int, party: Party) -> None:
         if file not in self.loans:
@@ -260,8 +311,7 @@ class Books:
 
     def _open_the_booked(self, files: list[int], sponsor: Need) -> None:
         """Open the tasks for which one of these was the last input without room."""
-        for file in [file for file in files if file in self.pins]:
-            claimants = self._claimants[file]
+        for claimants in dict.fromkeys([self._claimants[it] for it in files if it in self.pins]):
             readers = claimants.tasks
             for need, tasks in claimants.wide:
                 if len(tasks) > max(len(need.pins), MANY_READERS):
@@ -279,8 +329,11 @@ class Books:
     def _all_inputs(self, need: Need, tasks: Ints, test: Callable[[Ints], Flags]) -> Flags:
         """Return for each task whether all its inputs pass the test."""
         batch = need.queue.campaign.tasks
-        counts = batch.offsets[tasks + 1] - batch.offsets[tasks]
-        return np.logical_and.reduceat(test(batch.inputs_of(tasks)), np.cumsum(counts) - counts)
+        passes = test(batch.inputs[batch.offsets[tasks]])  # the first rules out most folders
+        counts = batch.offsets[(tasks := tasks[passes]) + 1] - batch.offsets[tasks]
+        inputs, starts = batch.inputs_of(tasks), np.cumsum(counts) - counts
+        passes[passes.copy()] = np.logical_and.reduceat(test(inputs), starts)
+        return passes
 
     def _are_booked(self, files: Ints) -> Flags:
         booked, owed = self._buffer.counted[files], self.owed_on
@@ -308,7 +361,7 @@ class Books:
     def _unpin(self, need: Need, files: Iterable[int]) -> None:
         """One unopened reader of each of these files is so no more."""
         pins = need.pins
-        for file in files:
+        for file in files if pins else ():
             if (readers := pins.get(file, 0)) > 1:
                 pins[file] = readers - 1
             elif readers:
@@ -340,6 +393,18 @@ class Books:
             self.debts[cartridge][file].append(need)
         files[file] = files.get(file, 0) + gain
         self.wants_a_drive(need, cartridge)
+
+    def _owe_all(self, files: list[int], needs: list[Need], gain: float) -> None:
+        """Do as `owe` for each file and each of the campaigns."""
+        for cartridge, its in groupby(files, self.owed_on.__getitem__):
+            debts, run = self.debts[cartridge], list(its)
+            for need in needs:
+                owed = need.owed.setdefault(cartridge, {})
+                for file in run:
+                    if file not in owed:
+                        debts[file].append(need)
+                    owed[file] = owed.get(file, 0) + gain
+                self.wants_a_drive(need, cartridge)
 
     def _settle(self, file: int) -> None:
         cartridge = self.owed_on.pop(file)
@@ -425,11 +490,15 @@ class Books:
         return unsure
 
     def _owe_again(self, need: Need, files: Ints, tasks: Ints) -> None:
+        inputs, lost = need.queue.campaign.inputs, defaultdict[int, list[int]](list)
+        weights = {task: self.weight(need, inputs(task)) for task in set(tasks.tolist())}
         for file, task in zip(files.tolist(), tasks.tolist(), strict=True):
             if file not in self.owed_on:
                 self._book(file, need, as_guest=False)
-            self.owe(file, need, self.weight(need, need.queue.campaign.inputs(task)))
-            self._note_fronts(need, task, [file])
+            self.owe(file, need, weights[task])
+            lost[task].append(file)
+        for task, its in lost.items():
+            self._note_fronts(need, task, its)
 
     def turned_up(self, files: Ints) -> list[Need]:
         """These files are in the buffer unasked. Return the campaigns that need a `recount`."""

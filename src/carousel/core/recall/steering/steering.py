@@ -300,6 +300,8 @@ class Steering(Guarded):
             self._is_stirred, self._tick_at = True, -np.inf
         self._knows_backlogs = knows_backlogs
         buffer, visits, books = self._buffer, self._visits, self.books
+        if books.has_put_off_a_folder:
+            self.reconsider()
         books.begin_step()
         if self._to_wake:
             self._wake_in_portions(())
