@@ -23,6 +23,7 @@ from carousel.client.waiting import has_hope
 from carousel.errors import BadInput, Forbidden, Unavailable
 from carousel.eventlog import EventLog
 from carousel.net import security
+from carousel.protocol import folders
 from carousel.protocol.arity import NEEDED_FIELD
 from carousel.protocol.commands import EXTERNAL, is_external
 from carousel.protocol.counters import encode
@@ -36,7 +37,7 @@ from carousel.worker import pilot, writeback
 from carousel.worker.collect import collect
 from carousel.worker.folder import check_counters, complete_inputs
 from carousel.worker.function_host import WithInputs
-from carousel.worker.inputs import fetch_each
+from carousel.worker.inputs import fetch_each, require_whole
 from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
 from carousel.worker.lending import LendingWorker
 from carousel.worker.node import Offer
@@ -60,11 +61,14 @@ class Lease(WithInputs):
     def __init__(self, job: Job, folder: Path, run: Run) -> None:
         attempt, loop = job.attempt, asyncio.get_running_loop()
         self.campaign, self.name, self.attempt = job.payload.name, attempt.name, attempt.attempt
-        self.names = [wanted.path for wanted in attempt.inputs]  # as the inventory has them
         self.output, self.columns = folder / "out", dict(attempt.fields or {})
-        paths = _TEMPLATE.input_paths(str(folder), attempt.inputs)
-        super().__init__(paths, int(self.columns.pop(NEEDED_FIELD, 1)))
+        paths, given = folders.input_paths(_TEMPLATE, str(folder), attempt)
+        self.names = [wanted.path for wanted in attempt.inputs]  # as the inventory has them
+        if self.columns.pop(folders.FIELD, None) is not None:
+            self.names[: len(paths) - len(given) + 1] = [f"{attempt.name}/"]
+        super().__init__(given, int(self.columns.pop(NEEDED_FIELD, 1)))
         self._paths = list(map(Path, paths))  # to use these does not count as taking the inputs
+        self._tops = given
         self._dataset = self.columns.pop("dataset", None)
         self.lapsed = False  # the task is no longer this holder's, and the files are gone
         self._run = run
@@ -252,6 +256,8 @@ class _Lender:
                 if (inputs := job.attempt.inputs)[-1].part:
                     folder, paths = str(lease.output.parent), list(map(str, lease._paths))
                     await in_thread(lambda: complete_inputs(folder, inputs, paths, _TEMPLATE))
+                if folders.is_read_by(job.attempt):
+                    await in_thread(partial(require_whole, lease._tops, lease._paths))
             self.ready.append(lease)
         finally:
             self.fetching -= 1

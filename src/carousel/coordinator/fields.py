@@ -5,10 +5,11 @@ function or an external engine must take.
 import numpy as np
 
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import FilesCorrected
 from carousel.core.catalog.state import Catalog
 from carousel.core.outputs.parcels import datasets_of
-from carousel.protocol import members
-from carousel.protocol.arity import NEEDED_FIELD, Naming, outputs_among
+from carousel.protocol import folders, members
+from carousel.protocol.arity import NEEDED_FIELD, Folders, Naming, outputs_among
 from carousel.protocol.commands import is_external
 from carousel.protocol.worker import Attempt
 
@@ -24,7 +25,7 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     arity = root.facts.declared.arity_under(root.spec)
     has_to_count = arity.needed > 1 and (is_leased or not all(map(_names_an_input, commands)))
     has_to_count |= arity.by_outputs
-    if not (wants_dataset or root.tasks.columns or has_to_count):
+    if not (wants_dataset or root.tasks.columns or has_to_count or arity.folders):
         return
     tasks = [attempt.task for attempt in attempts]
     keys = root.versions.keys(campaign, np.array(tasks, np.int32))
@@ -34,8 +35,23 @@ def add(catalog: Catalog, campaign: Campaign, attempts: list[Attempt]) -> None:
     if has_to_count:
         further = (len(outputs_among(it.inputs)[1:]) * arity.by_outputs for it in attempts)
         columns[NEEDED_FIELD] = [str(arity.needed + more) for more in further]
+    if arity.folders:
+        columns[folders.FIELD] = _corrected_since(catalog, arity.folders, campaign, tasks)
     for row, attempt in enumerate(attempts):
         attempt.fields = {name: cells[row] for name, cells in columns.items()}
+
+
+def _corrected_since(
+    catalog: Catalog, read: Folders, campaign: Campaign, tasks: list[int]
+) -> list[str]:
+    """Name for each task a file of its folder that has been corrected since it was listed."""
+    later = catalog.site.inventory[read.change_count :]
+    floor = next((it.floor for it in later if isinstance(it, FilesCorrected)), None)
+    if floor is None:
+        return [""] * len(tasks)
+    owns = (np.asarray(campaign.inputs(task))[: -read.shared or None] for task in tasks)
+    firsts = (own[catalog.files.corrected[own] >= floor][:1] for own in owns)
+    return ["".join(catalog.files.names.take(first.tolist())) for first in firsts]
 
 
 def put_members_for_bundles(attempts: list[Attempt]) -> None:

@@ -23,6 +23,7 @@ from carousel.core.outputs.owed import not_found
 from carousel.inputs.members import names_in
 from carousel.protocol import members
 from carousel.protocol.api import ManifestPart
+from carousel.protocol.arity import Arity, Folders
 
 PAGE_ROWS = 500_000  # written at a time, which bounds the memory
 
@@ -45,6 +46,7 @@ class Books:
     lineage: Lineage | None = None  # for a step, whose task list is then that of its source
     wanted: NDArray[np.bool_] | None = None  # the rows to write, whatever the part
     datasets: tuple[list[str], NDArray[np.int32]] | None = None  # the names, and each row's number
+    folders: Folders | None = None
 
     @classmethod
     def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
@@ -71,6 +73,7 @@ class Books:
                 for redo in ([] if is_redo else campaign.family[1:])
             ],
             Lineage.of(campaign.step) if campaign.step else None,
+            folders=(campaign.root.facts.declared.arity or Arity()).folders,
         )
 
     def of_only(self, rows: dict[int, NDArray[np.bool_]]) -> "Books":
@@ -176,7 +179,14 @@ def _pages(
             near = pl.col("task_id").is_between(int(its.min()), int(its.max()))
             wanted.append(commits.filter(near, campaign=latest.members[place].campaign))
         found = pl.concat(wanted).rename({"campaign": "made_by_id", "task_id": "made_by_task_id"})
+        if names and books.folders:  # a remainder leaves the shared files to `shared`
+            count = books.folders.shared * (part != "remainder")
+            last = pl.Series(listed["files"]).list.tail(count)
+            listed = pa.table({"task": listed["task"], "files": last.to_arrow()})
         described = _tasks(latest, listed, rows, names)
+        if names and books.folders:
+            folder = pl.col("task") + "/"
+            described = described.with_columns(inputs=pl.concat_list(folder, "inputs"))
         if names and not lineage and (cells := tasks.columns.get(members.FIELD)) is not None:
             own, shared = pl.lit(names_in(cells.array(rows))), pl.col("inputs").list.slice(1)
             described = described.with_columns(inputs=pl.concat_list(own, shared))

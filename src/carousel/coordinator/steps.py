@@ -47,6 +47,9 @@ async def write_tasks(
     if reading.with_raw and (parent := _raw_tasks(catalog, reading.campaign, new)) is not None:
         if members.FIELD in parent.columns:
             raise BadInput(f"{reading.campaign} reads members of bundles, which `with_raw` cannot")
+        arity = chain_to(catalog, reading.campaign, new)[-1].declared.arity
+        if arity and arity.folders:
+            raise BadInput(f"{reading.campaign} reads folders, which `with_raw` cannot")
         if step.spec.name in catalog.campaign_ids:  # a repeat gets the same tasks
             step = catalog.campaign(step.spec.name).facts.declared
         inventory, edition = catalog.files.datasets, step.dataset_edition

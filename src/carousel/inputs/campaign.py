@@ -52,9 +52,9 @@ _FILE_READERS = {
     "rucio": listings.read_rucio,
     "dirac": listings.read_dirac,
 }
-_SOURCES = (*_FILE_READERS, "rucio_did", "tasks", "datasets", "files", "members", "outputs_of")
-_ONLY_WITH = dict.fromkeys(("with_raw", "optional_files", "reduce"), "outputs_of")
-_ONLY_WITH["columns"] = "tasks"
+_PATTERNS = "datasets", "files", "members", "folders"
+_SOURCES = (*_FILE_READERS, "rucio_did", "tasks", *_PATTERNS, "outputs_of")
+_ONLY_WITH = {"columns": "tasks", "with_raw": "outputs_of", "reduce": "outputs_of"}
 _NO_ROWS = pa.table({"name": pa.array([], pa.string())})
 ANY_FOLDER = "*/"
 # An earlier number is a date without its dashes, or a count of days.
@@ -65,6 +65,7 @@ class _Inputs(Strict, frozen=True, kw_only=True):
     datasets: Names | None = None
     files: Names | None = None
     members: Names | None = None
+    folders: Names | None = None
     optional_files: Names | None = None
     shared: Names | None = None
     columns: Names | None = None
@@ -288,8 +289,7 @@ def _refuse_variable(document: Document, keys: Keys, value: object) -> None:
 
 def _pattern_fault(document: Document, inputs: _Inputs, to: Destination | None) -> BadInput | None:
     found: dict[Keys, Sequence[str] | None] = {
-        ("inputs", key): getattr(inputs, key)
-        for key in ("datasets", "files", "members", "optional_files", "shared")
+        ("inputs", key): getattr(inputs, key) for key in (*_PATTERNS, "optional_files", "shared")
     }
     for number, route in enumerate(to.routes if to else ()):
         found["destination", "routes", number, "files"] = route.files
@@ -353,6 +353,7 @@ def _read_inputs(document: Document) -> _Inputs:
         "datasets": ("path",),
         "files": ("path",),
         "members": ("path", "bytes_per_task"),
+        "folders": ("path", "open", "files_per_task", "bytes_per_task"),
         "outputs_of": ("path", "open"),
     }
     for key in needless.get(given[0], ()):
@@ -361,6 +362,9 @@ def _read_inputs(document: Document) -> _Inputs:
     for key, source in _ONLY_WITH.items():
         if key in table and given != [source]:
             raise document.error(("inputs", key), f"{key!r} goes only with {source!r}")
+    if "optional_files" in table and given[0] not in ("outputs_of", "folders", "tasks"):
+        cause = "'optional_files' goes only with 'outputs_of' or 'folders'"
+        raise document.error(("inputs", "optional_files"), cause)
     if table.get("group_by", "all") not in (groupings := get_args(GroupBy)):
         cause = f"group_by is one of {', '.join(map(repr, groupings))}"
         raise document.error(("inputs", "group_by"), cause)
@@ -372,7 +376,7 @@ def _read_inputs(document: Document) -> _Inputs:
             "`files_per_task` or `bytes_per_task`"
         )
         raise document.error(("inputs", "group_by"), cause)
-    for key in ("datasets", "files", "members", "shared", "columns", "rucio_did"):
+    for key in (*_PATTERNS, "shared", "columns", "rucio_did"):
         if isinstance(table.get(key), str):
             table[key] = [table[key]]
     if isinstance(size := table.get("bytes_per_task"), str):
@@ -453,8 +457,14 @@ def _select(document: Document, inputs: _Inputs, spec: CampaignSpec) -> pa.Table
         path = inputs.path.removeprefix(ANY_FOLDER * _by_name(inputs))
         rows = listings.to_paths(source, rows, path)
     values.text(source, rows, "name", values.MAX_FILE_NAME_BYTES)
+    kind = _kind(inputs)
+    if kind == "tasks" and (rows["name"] == rows["task"].cast(pl.String) + "/").all():
+        kind, rows = "folders", rows.select("name", "line")  # it is a remainder of folders
+    if inputs.optional_files and kind != "folders":
+        raise document.error(("inputs", "optional_files"), "this table lists no folders")
     rules = Rules(
-        kind=_kind(inputs),
+        kind=kind,
+        optional_files=inputs.optional_files or [],
         source=source.name,
         unit=source.unit,
         files_per_task=inputs.files_per_task,
@@ -476,6 +486,8 @@ def _kind(inputs: _Inputs) -> selection.Kind:
         return "patterns"
     if inputs.members is not None:
         return "members"
+    if inputs.folders is not None:
+        return "folders"
     return "basenames" if _by_name(inputs) else "paths"
 
 

@@ -158,7 +158,7 @@ def by_name(
     """Return the same as `by_label`, for the files' own names. A whole name is found anywhere."""
     literal = archive.rows_of(rows["name"]) if scope else archive.ids_of(rows["name"])
     used = literal != ABSENT
-    whole, wild = literal[used], _wild(source, rows, used)
+    whole, wild = literal[used], wild_rows(source, rows, used)
     starts = (archive.starting_with(patterns.literal_start(it)) for it in wild.values())
 
     def choose(ids: Ids) -> Ids:
@@ -189,10 +189,10 @@ def _by_pattern(
     """Which of the distinct `names` any pattern matches, and which patterns match something."""
     used = rows["name"].is_in(names.implode()).to_numpy(writable=True)
     chosen = names.is_in(rows["name"].implode()).to_numpy()
-    return chosen | _matches(_wild(source, rows, used), names, used), used
+    return chosen | _matches(wild_rows(source, rows, used), names, used), used
 
 
-def _wild(source: Source, rows: pl.DataFrame, whole: NDArray[np.bool_]) -> dict[int, str]:
+def wild_rows(source: Source, rows: pl.DataFrame, whole: NDArray[np.bool_]) -> dict[int, str]:
     """Return by row the patterns that have wildcards, and are not `whole` names."""
     wild = np.flatnonzero(~whole & rows["name"].str.contains(patterns.MAYBE_WILD).to_numpy())
     if len(wild) > MAX_WILDCARD_PATTERNS:

@@ -14,14 +14,14 @@ from carousel.core.catalog.bulk import DATASET, FIELD, TaskBatch
 from carousel.core.catalog.records import Patterns
 from carousel.core.plan.demand import distinct
 from carousel.errors import BadInput
-from carousel.inputs import companions, grouping, matching, other_cells
+from carousel.inputs import companions, folders, grouping, matching, other_cells
 from carousel.inputs.archive import PART_FILES, Archive, Spans, Version
 from carousel.inputs.companions import Companions
 from carousel.inputs.grouping import Ids
 from carousel.inputs.lookup import ABSENT
 from carousel.inputs.selection import Rules, more_inputs, unpack
 from carousel.inputs.source import Source, shown
-from carousel.protocol.arity import Arity
+from carousel.protocol.arity import Arity, Folders
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 
@@ -69,6 +69,8 @@ def resolve_parts(parts: Iterator[pa.Table], archive: Archive, skip_unknown: boo
             "no index of members is at hand. `carousel inventory index` makes one, and only a "
             "running cluster has it"
         )
+    if rules.kind == "folders":
+        return _of_folders(rules, source, pl.concat(frames), archive, skip_unknown)
     draft = _Draft(rules, source, archive)
     if rules.kind in ("patterns", "datasets"):
         rows = pl.concat(frames)
@@ -92,6 +94,27 @@ def resolve_parts(parts: Iterator[pa.Table], archive: Archive, skip_unknown: boo
     # What an open campaign lacks now is not given up, but awaited.
     tasks, skipped = draft.tasks(), _NONE_SKIPPED if rules.open else draft.skipped()
     return Resolved(tasks, unknown, skipped, draft.arity(), draft.is_unmixed())
+
+
+def _of_folders(
+    rules: Rules, source: Source, rows: pl.DataFrame, archive: Archive, skip_unknown: bool
+) -> Resolved:
+    tasks, lacking = folders.find(rules, source, rows, archive, skip_unknown)
+    folder = pl.col("folder")
+    lacking = lacking.with_columns(
+        source=pl.lit(source.name), task=folder, inputs=pl.concat_list(folder + "/")
+    )
+    unknown, skipped = (
+        lacking.unique(key, keep="first", maintain_order=True).select(it.names).to_arrow().cast(it)
+        for key, it in (("name", UNKNOWN_SCHEMA), ("task", SKIPPED_SCHEMA))
+    )
+    if len(unknown) and not skip_unknown:
+        return Resolved(TASKS_SCHEMA.empty_table(), unknown)
+    if not len(tasks):
+        raise BadInput(f"{describe_unknown(unknown, advise=False)}; no task is left to run")
+    read = Folders(len(set(rules.shared)), archive.change_count)
+    arity = Arity(followed=bool(rules.shared), folders=read)
+    return Resolved(tasks.cast(TASKS_SCHEMA), unknown, skipped, arity, unmixed=True)
 
 
 def further(

@@ -28,8 +28,8 @@ _OPTIONAL = {"scope", "size", "adler32"}
 _VERSION_KEY, _RULES_KEY = b"carousel.selection.version", b"carousel.selection"
 
 # What the column `name` holds: files' whole names, their last parts, patterns of whole names,
-# patterns of datasets, whole names beside a column `task`, or patterns of bundles' members.
-Kind = Literal["paths", "basenames", "patterns", "datasets", "tasks", "members"]
+# patterns of datasets, whole names beside a column `task`, or patterns of members or folders.
+Kind = Literal["paths", "basenames", "patterns", "datasets", "tasks", "members", "folders"]
 TASK_COLUMNS = Columns(
     {"task": ("task", "taskid", "taskname", "job"), "file": (*FILE_NAMES, "input")},
     required=("task", "file"),
@@ -47,6 +47,7 @@ class Rules(Strict, frozen=True, kw_only=True):
     bytes_per_task: BytesPerTask | None = None
     shared: list[str] = []  # inputs of every task
     shared_place: str = ""  # where the campaign names them
+    optional_files: list[str] = []  # patterns of retired files without which a folder is whole
     open: bool = False  # the patterns also take files that are added later
     by_dataset: bool = False  # a task ends where the dataset changes, as it does for `datasets`
     as_named: bool = False  # tasks of one file keep the order of whole names, or else go by name

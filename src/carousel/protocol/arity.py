@@ -18,6 +18,13 @@ _FIRST_VARIABLE = re.compile(r"\bCAROUSEL_INPUT\b")
 _MAY_BE_COMMENT = re.compile(r"(?<![^\s;&|()])#.*")
 
 
+class Folders(msgspec.Struct, frozen=True, array_like=True):
+    """Each task's own input is the folder that has its name, with any number of files."""
+
+    shared: int  # files that follow those
+    change_count: int  # of the inventory from which the files were listed
+
+
 class Arity(msgspec.Struct, frozen=True, array_like=True):
     """A task's own inputs come first. Shared files, or the outputs of `with_raw`, follow them."""
 
@@ -26,6 +33,7 @@ class Arity(msgspec.Struct, frozen=True, array_like=True):
     by_rule: bool = False  # they were grouped by a rule, and not listed in a task table
     followed: bool = False  # each task has further inputs
     by_outputs: bool = False  # some of those are a parent's outputs, which must be read too
+    folders: Folders | None = None
 
     @classmethod
     def of_step(cls, reading: Reading, parent: "Arity") -> "Arity":

@@ -44,6 +44,12 @@ class Values:
     inputs_file: str
     output: str
     fields: Mapping[str, str] = field(default_factory=dict)  # as in `Attempt`
+    with_folder: Sequence[str] = ()  # if the task reads a folder: that, and any shared files
+
+    @property
+    def given(self) -> Sequence[str]:
+        """The inputs as the program sees them."""
+        return self.with_folder or self.inputs
 
     @property
     def sent(self) -> str:
@@ -151,7 +157,7 @@ class Template:
         argv: list[str] = []
         for word in () if self._is_script else self._words:
             if word == "{inputs}":
-                argv += map(str, values.inputs)
+                argv += map(str, values.given)
                 continue
             filled = self._fill(shell.literal(word), values)
             # A name that begins a word must not be read as an option or a response file.
@@ -180,7 +186,7 @@ class Template:
         if "{" not in word:
             return word
         if word == "{input}" and values.inputs:
-            return str(values.inputs[0])
+            return str(values.given[0])
         return self._scope.fill(word, lambda key: self._value(key, values))
 
     def _fill_name(self, name: str, values: Values) -> str:
@@ -190,11 +196,11 @@ class Template:
 
     def _value(self, key: str, values: Values) -> str:
         if numbered := NUMBERED.fullmatch("input0" if key == "input" else key):
-            if int(numbered[1]) >= len(values.inputs):
+            if int(numbered[1]) >= len(values.given):
                 raise BadInput(f"the task has too few inputs for {{{key}}}")
-            return str(values.inputs[int(numbered[1])])
+            return str(values.given[int(numbered[1])])
         if key == "inputs":
-            return " ".join(map(str, values.inputs))
+            return " ".join(map(str, values.given))
         if key == "input_name":
             return self._plain(PurePosixPath(values.input_name).name)
         if key == "input_stem":

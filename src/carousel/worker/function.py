@@ -76,7 +76,7 @@ class Resident:
         if "CAROUSEL_SENT" in order.env:
             order.env["CAROUSEL_SENT"] = f"{self._home}/sent"
         flock, line = self._living = self._living or self._bring_to_life(order)
-        request, reply = marshal.dumps([order.cwd, order.env, values.inputs], MARSHAL_VERSION), b""
+        request, reply = marshal.dumps([order.cwd, order.env, values.given], MARSHAL_VERSION), b""
         # Sending must not block, since the process reads nothing until its shepherd tends it.
         if len(request) > function_host.MESSAGE_BYTES:
             (path := Path(self._home, "task")).write_bytes(request)

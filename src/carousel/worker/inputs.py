@@ -1,5 +1,6 @@
 """Fetching all the inputs of an attempt, a few at a time."""
 
+import os
 from collections.abc import Awaitable, Callable, Sequence
 
 from carousel.errors import CarouselError
@@ -15,6 +16,14 @@ def without_input(error: CarouselError) -> NoResult:
     if isinstance(error, WrongMember):
         return NoResult("failed", "a member differs from the index", str(error))
     return NoResult("input", f"input {error.code}", str(error))
+
+
+def require_whole(given: Sequence[str], paths: Sequence[object]) -> None:
+    """Raise NoResult unless the folder `given[0]` has all its files. Shared files come last."""
+    found = sum(len(files) for _, _, files in os.walk(given[0]))
+    if found != (wanted := len(paths) - len(given) + 1):
+        why = f"it has {found:,} files of {wanted:,}: this disk may take two names for the same"
+        raise NoResult("worker", "an input folder is not whole", why)
 
 
 async def fetch_each(job: Job, fetch: Callable[[int], Awaitable[None]]) -> None:

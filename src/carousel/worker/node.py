@@ -27,6 +27,7 @@ from carousel.errors import CarouselError, TooLarge
 from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
 from carousel.net.security import Credential
+from carousel.protocol import folders
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Directory, OutputKey
 from carousel.protocol.worker import (
@@ -321,6 +322,8 @@ class Worker:
             self._end(attempt, 0, NoResult("returned"))
         elif payload is None:
             self._end(attempt, 0, NoResult("returned", "the leader sent no command"))
+        elif why := folders.why_outdated(attempt):
+            self._end(attempt, 0, NoResult("failed", "the folder has changed", why))
         elif self._silent and (away := self._out_of_reach(attempt)):
             self._end(attempt, 0, NoResult("returned", f"storage node {min(away)} is out of reach"))
         elif not _within(payload.resources, self.offer.resources):

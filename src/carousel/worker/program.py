@@ -7,13 +7,14 @@ from functools import cached_property
 from pathlib import PurePath
 
 from carousel.errors import BadInput
-from carousel.protocol import shell
+from carousel.protocol import folders, shell
 from carousel.protocol.arity import NEEDED_FIELD, Naming, check_outputs, first_variable
 from carousel.protocol.template import Invocation, Template, Values, check_depth
 from carousel.protocol.worker import Attempt, Payload, log_name
 from carousel.worker import function_host, shortcut
 from carousel.worker.container import Container, outside
 from carousel.worker.folder import COUNTERS_FILE, SCRIPT_FILE
+from carousel.worker.inputs import require_whole
 from carousel.worker.orders import GPUS, Order, Setup
 
 # HTCondor sets these to the whole pilot's cores. Others fall back on the first, or on all cores.
@@ -58,19 +59,24 @@ class Program:
         return self.template.fill(values)
 
     def values(self, attempt: Attempt, folder: str) -> Values:
+        paths, given = folders.input_paths(self.template, folder, attempt)
+        is_folder = given is not paths
         return Values(
             campaign=self.payload.name,
             task=attempt.name,
             attempt=attempt.attempt,
-            input_name=attempt.inputs[0].path,
-            inputs=self.template.input_paths(folder, attempt.inputs),
+            input_name=attempt.name if is_folder else attempt.inputs[0].path,
+            inputs=paths,
             inputs_file=f"{folder}/inputs.json",
             output=f"{folder}/out",
             fields=attempt.fields or {},
+            with_folder=given if is_folder else (),
         )
 
     def order(self, folder: str, values: Values, call: Invocation, gpus: Sequence[str]) -> Order:
         payload, argv = self.payload, call.argv
+        if values.with_folder:
+            require_whole(values.with_folder, values.inputs)
         if call.stdout is not None and "/" in call.stdout:
             _make_folders_for(call.stdout, values.output)
         if call.script is not None:  # in a file, since one argument holds only 128 KiB
@@ -86,7 +92,7 @@ class Program:
             "CAROUSEL_REVISION": str(payload.revision),
             "CAROUSEL_TASK": values.task,
             "CAROUSEL_ATTEMPT": str(values.attempt),
-            "CAROUSEL_INPUT": first_variable(self._naming, values.inputs, needed),
+            "CAROUSEL_INPUT": first_variable(self._naming, values.given, needed),
             "CAROUSEL_INPUTS_FILE": values.inputs_file,
             "CAROUSEL_OUTPUT": values.output,
             "CAROUSEL_COUNTERS": f"{folder}/{COUNTERS_FILE}",

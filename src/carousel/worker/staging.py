@@ -12,6 +12,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from carousel.errors import CarouselError
+from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 from carousel.protocol.worker import Input
 from carousel.storage.client import SMALL_BYTES, StorageClient
 from carousel.waits import in_thread
@@ -78,7 +79,8 @@ class Staging:
         Return the places of the private copies that the shepherd is to hand back. Close
         `attempt_holds` once it has done so. Large cached files stay in the cache until then.
         """
-        inputs, in_place = job.attempt.inputs, job.payload.in_place
+        inputs = job.attempt.inputs
+        in_place = job.payload.in_place and len(inputs) <= MAX_INPUTS_PER_TASK  # each is a mount
         # Small ones travel in the client's batches, which need no connection of their own.
         sources = [
             self.source(x, storage, in_place)
@@ -111,7 +113,8 @@ class Staging:
         async with AsyncExitStack() as holds:
             linked = {n for n, source in enumerate(sources) if source and source.in_place}
             cached = {n for n, x in enumerate(inputs) if self.cache.has(x)}
-            shared = {n for n, x in enumerate(inputs) if x.shared}
+            last = range(len(inputs))[-MAX_INPUTS_PER_TASK:]  # a folder would flood the cache
+            shared = {n for n in last if inputs[n].shared}
             await for_each(sorted(cached | (shared - linked)), hold)
             is_a_range = inputs[0].part or inputs[0].member
             if is_a_range or 0 in linked or 0 in lent or (sources[0] and sources[0].path):

@@ -212,6 +212,11 @@ class Archive:
         return Spans(np.r_[changed, earlier.files], np.r_[changed + 1, len(self)])
 
     @property
+    def change_count(self) -> int:
+        """The number of the catalog's records of the inventory that it has taken in."""
+        return len(self._added) + len(self._changes)
+
+    @property
     def version(self) -> "Version":
         return Version(len(self), int(self._firsts[-1]) - len(self))
 
