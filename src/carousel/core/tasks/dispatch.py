@@ -43,6 +43,7 @@ from carousel.protocol.worker import Assign, Attempt, Input, Payload, Resources
 # queued. With fewer, one could wait on one worker while another had nothing to do.
 PREFETCH_BACKLOG = 1 / 8
 MAX_ASSIGNED_PER_STEP = 2_000
+INPUTS_PER_ASSIGNMENT = 16  # of a folder: so many count as one attempt more
 NEWCOMERS = 16  # of a crowd: the latest campaigns, whose priority each step looks at
 MAX_MOVED_ASIDE = 64  # waiting attempts, in a round: each may have fetched its inputs in vain
 TURNS_PER_WORKER = 8  # among groups or owners: the parts in which its free slots are given out
@@ -364,7 +365,7 @@ class Dispatcher:
         turn, durable_first, shared = 0, False, urgency is not own_urgency
         kept_s = math.inf  # until it has room for a more urgent task, which small ones would starve
         sharers = self._sharers
-        while turn < len(queues):
+        while turn < len(queues) and not (attempts and self._allowance <= 0):
             may_share = not turn and 0 < len(attempts) < room
             is_sharer = may_share and sharers.bring_forward(queues, worker)
             if (most := 1 if is_sharer else count - len(attempts)) <= 0:
@@ -391,7 +392,7 @@ class Dispatcher:
             if not probing and self._nearness.bring_forward(queue, worker, self._context.now):
                 most = 1
             most = 1 if is_sharer or sharers.note_turn(queue) else most
-            if given := self._attempts(queue, worker, most):
+            if given := (self._attempts if queue.single else self._wide)(queue, worker, most):
                 attempts += given
                 if queue.on_second_host:
                     queue.on_second_host(worker.runs[given[0].attempt])
@@ -424,6 +425,15 @@ class Dispatcher:
         if (typical_s := queue.times.typical_s) is None:
             return not queue.runs and seconds > self._context.durations.stall_s
         return DEADLINE_MARGIN * typical_s <= seconds
+
+    def _wide(self, queue: TaskQueue, worker: Worker, most: int) -> list[Attempt]:
+        """Do as `_attempts`, but take one folder at a time, and charge the step for its files."""
+        arity = queue.campaign.root.facts.declared.arity
+        if not (arity and arity.folders):
+            return self._attempts(queue, worker, most)
+        given = self._attempts(queue, worker, 1)
+        self._allowance -= sum([len(it.inputs) for it in given]) // INPUTS_PER_ASSIGNMENT
+        return given
 
     def _attempts(self, queue: TaskQueue, worker: Worker, most: int) -> list[Attempt]:
         """Take up to `most` of the queue's next tasks, all equally urgent. Some have no use for an

@@ -18,9 +18,7 @@ from carousel.core.recall.steering.scale import Scale
 from carousel.core.tasks.attempts import NOT_STARTED
 from carousel.core.tasks.blame import BREAKER_TASKS
 from carousel.core.tasks.queues import MAX_READY, TaskQueues
-from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 
-MAX_FOLDER_INPUTS = 2**14  # once a step has booked so many, further folders wait for the next
 REQUEST = 1 / 3  # of the cap: a campaign with less input is a request; with twice, if it is raised
 BACKLOG = 1 / 3  # of the working room: what one account may have waiting for slots
 START = 1 / 2  # of that, before the account has committed anything
@@ -481,7 +479,7 @@ class Room:
         return one that holds up another's task for which a new file would become a pin.
         """
         books, seen = self._books, {need}
-        claimants = books.distinct_claimants(new)
+        claimants = list(map(books.claimants, new))
         for its in claimants:
             for other in its.owners:
                 if other not in seen and self._holds_up(other, need, welcome):
@@ -563,8 +561,6 @@ class Room:
             return False
         if not (guard := guarded.guard):
             return True
-        if len(files) > MAX_INPUTS_PER_TASK:
-            return guard.grant_all(np.array(files, np.int32))
         for file in files:
             if guard.is_new_and_early(file):
                 total_bytes += self._files.size.item(file)
@@ -619,8 +615,7 @@ class Room:
             return Refusal(Cause.ROOM, need)
         if other := self.find_sharer(need, new, welcome):
             return Refusal(Cause.SHARER, other)
-        pinned = {x for x in books.distinct_claimants(new) if sum(x.waiting.values()) > need.linked}
-        pins = [file for file in new if books.claimants(file) in pinned] if pinned else []
+        pins = [f for f in new if sum(books.claimants(f).waiting.values()) > need.linked]
         if pins and self.head() != (need, task):
             if not need.is_request and (other := self._find_full(need, pins)):
                 return Refusal(Cause.SHARER if self.lags(other, need) else Cause.ROOM, other)
@@ -648,18 +643,8 @@ class Room:
     def try_open(
         self, need: Need, task: int, sponsor: Need, welcome: Welcome, frees: bool = False
     ) -> Refusal | None:
-        books, key = self._books, (need, task, frees, welcome.spills)
-        is_folder = len(need.queue.campaign.inputs(task)) > MAX_INPUTS_PER_TASK
-        if is_folder and (known := books.folder_refusals.get(key)):
-            return known  # a sweep asks at each of its files
-        if is_folder and books.folder_inputs_opened >= MAX_FOLDER_INPUTS:
-            books.has_put_off_a_folder = True
-            self._context.wake(self._context.now)
-            return Refusal(Cause.ROOM, need)
         if not (refusal := self.refusal(need, task, welcome, frees)):
             self.open(need, task, sponsor, as_guest=frees or sponsor.is_request)
-        elif is_folder:
-            books.folder_refusals[key] = refusal
         return refusal
 
     def open(self, need: Need, task: int, sponsor: Need, *, as_guest: bool) -> None:

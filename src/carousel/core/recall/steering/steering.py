@@ -23,12 +23,13 @@ from carousel.core.recall.steering.batches import Batches
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.drives import Drives
 from carousel.core.recall.steering.evictions import Evictions
+from carousel.core.recall.steering.folder_room import FolderRoom
 from carousel.core.recall.steering.line import Line, draw, first_of
 from carousel.core.recall.steering.needs import OPEN, WAITING, Need
 from carousel.core.recall.steering.orders import Orders
 from carousel.core.recall.steering.reading import Reading
 from carousel.core.recall.steering.relief import Relief
-from carousel.core.recall.steering.room import STALLED, Room, Welcome
+from carousel.core.recall.steering.room import STALLED, Welcome
 from carousel.core.recall.steering.roster import Roster
 from carousel.core.recall.steering.routes import Routes
 from carousel.core.recall.steering.scale import Scale
@@ -59,7 +60,7 @@ class Steering(Guarded):
         super().__init__(context, buffer, queues, visits, media)
         self.scale = scale = Scale(context.durations)
         self.books = books = Books(context, (buffer, queues, media), self)
-        self.room = room = Room(context, (buffer, queues, media), books, self, scale)
+        self.room = room = FolderRoom(context, (buffer, queues, media), books, self, scale)
         self._shares = shares = Shares(context, scale)
         self.turns = turns = Turns(context, media.libraries, room, shares, scale)
         reading = Reading(context, (buffer, media), (books, room, turns), scale)

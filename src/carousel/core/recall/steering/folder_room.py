@@ -1,0 +1,48 @@
+"""The same rules of room, at a cost that suits tasks which read folders of very many files."""
+
+import numpy as np
+
+from carousel.core.recall.report import Cause
+from carousel.core.recall.steering.needs import Need, Refusal
+from carousel.core.recall.steering.room import Room, Welcome
+from carousel.protocol.commands import MAX_INPUTS_PER_TASK
+
+MAX_FOLDER_INPUTS = 2**14  # once a step has booked so many, further folders wait for the next
+
+
+class FolderRoom(Room):
+    def try_open(
+        self, need: Need, task: int, sponsor: Need, welcome: Welcome, frees: bool = False
+    ) -> Refusal | None:
+        """A folder's refusal stands for the step, since a sweep asks at each of its files."""
+        if len(need.queue.campaign.inputs(task)) <= MAX_INPUTS_PER_TASK:
+            return super().try_open(need, task, sponsor, welcome, frees)
+        books, key = self._books, (need, task, frees, welcome.spills)
+        if known := books.folder_refusals.get(key):
+            return known
+        if books.folder_inputs_opened >= MAX_FOLDER_INPUTS:
+            books.has_put_off_a_folder = True
+            self._context.wake(self._context.now)
+            return Refusal(Cause.ROOM, need)
+        if refusal := super().try_open(need, task, sponsor, welcome, frees):
+            books.folder_refusals[key] = refusal
+        return refusal
+
+    def find_sharer(self, need: Need, new: list[int], welcome: Welcome) -> Need | None:
+        """One file stands for all that have the same readers."""
+        if len(new) > MAX_INPUTS_PER_TASK:
+            self._books.distinct_claimants(new)
+            new = list(dict(zip(map(self._books.claimants, new), new, strict=True)).values())
+        return super().find_sharer(need, new, welcome)
+
+    def _awaits_backlogs(self, files: list[int]) -> bool:
+        if len(files) > MAX_INPUTS_PER_TASK and not self._knows_backlogs:
+            self._books.distinct_claimants(files)  # which looks them up together
+        return super()._awaits_backlogs(files)
+
+    def _is_granted(self, files: list[int]) -> bool:
+        guarded = self._guarded
+        if len(files) <= MAX_INPUTS_PER_TASK or not guarded.guard:
+            return super()._is_granted(files)
+        is_frozen = guarded.frozen and any(map(guarded.is_frozen, files))
+        return not is_frozen and guarded.guard.grant_all(np.array(files, np.int32))
