@@ -271,3 +271,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [ways-out](ways-out.md) | Leases and fetches of many small outputs |
 | [steering-mounts](steering-mounts.md) | Where the steering lost to 0.5.0, and why |
 | [steering-under-mount-rules](steering-under-mount-rules.md) | The steering under a site's mount rules |
+| [folders](folders.md) | A folder as one input |
