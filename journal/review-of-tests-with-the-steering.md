@@ -51,6 +51,9 @@ Another model restored the rows, and ran them. [room-beside-the-sick.md](room-be
 | `Site.up` | `carousel up --journal` starts every node |
 | `test_why`, site 4105 | It passes. The five tasks that workers already held outlasted the rest, so `why` no longer names a pool then |
 
+The checker's `local` kept every check. `aimed` went through all its faults and ended every campaign, but was stopped during its last fetches, so it has no verdict.
+Tape's journal shows no read of the mirrored file in any of its four strikes. `partial` was not run.
+
 The rows of `tasks_that_come_due_together`, `a_rush_of_requests` and `trusts_the_disks` went with the work on the leader's pauses and on the storage nodes.
 A node now checks a large output's [XXH3-128](one-pass-of-sha-256.md), and `test_errands.py` asserts that.
 

@@ -23,6 +23,16 @@ The bad weeks kept their pace. Each figure is one run of the bad week alone, und
 | `weather` 301, 302, 303 | 1.134, 1.141, 1.105 | 1.131, 1.135, 1.107 | 1.3, 1.3, 1.4 | 1.4, 1.3, 1.4 |
 | `seismic` 301 | 1.257 | 1.256 | 1.6 | 1.6 |
 
+On fresh seeds, with all changes:
+
+| Search | Result |
+| --- | --- |
+| `sick_site`, 1000 to 1199 | The healthy campaign stays without room on 5, against 2 in 0.5.0. Those were not traced |
+| The sick trial, 21000 to 21099 | None fails |
+| `--requests --mirrors`, 80 seeds from 700000 | None fails |
+| `--blame`, the same seeds | 3 hold a sound task, about the usual rate of [the open bugs](trials-of-blame.md) |
+| `weather` 302, with the later rules for drives too | Pace 1.145, and p99 stretch 1.3 |
+
 ## What failed
 
 - **Cancelling all early reads at the first request** cost `weather` 3 to 5% on three seeds, and took `seismic`'s p99 stretch from 1.6 to 11. The first guess was the higher ceiling on pins, which had no part in it.
