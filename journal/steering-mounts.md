@@ -126,9 +126,9 @@ The runs predate one change: relief passes the limit on pins out of turn only wh
 | `beamlines` (b) | 1.45, 1.42 | 4.42, 4.09 | 326, 117 | 11.2, 2.3 |
 | `seismic` (b) | 1.44, 1.35 | 5.35, 5.53 | 1,173, 107 | 22.1, 3.0 |
 | `films` | 1.26, 1.22 | 2.78, **3.16** | 463, 117 | 13.3, 2.8 |
-| `weather`, the steering only | 1.28 | 4.90 | 128 | 3.7 |
-| `biobank`, likewise | 1.04 | 2.86 | 240 | 3.5 |
-| `radio`, likewise | 1.18 | 3.72 | 110 | 2.6 |
+| `weather` | 1.59, 1.28 | 6.17, 4.90 | 2,869, 128 | 81.4, 3.7 |
+| `biobank` | 1.18, 1.04 | 3.14, 2.86 | 487, 240 | 36.9, 3.5 |
+| `radio` | 1.28, 1.18 | 3.98, 3.72 | 624, 110 | 21.7, 2.6 |
 
 Without mount rules, the p99 stretch is 1.3 to 1.6. In the four weeks whose calm week was run, the urgent campaign takes 0.9 to 1.2 times its calm time.
 `sparse` with 300 cartridges and 112 wraps takes 0.41 day, which is under 10 hours. The 100 random sites were not all run: each takes over a minute of CPU.
