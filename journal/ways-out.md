@@ -29,4 +29,4 @@ On a 32-core VM with TLS, in turns with `d2cb9270`. The two jobs ran side by sid
 
 **Leases gained little, so the pause was not the only limit.** On a loaded machine a commit then took 2.7 ms to store and 12.8 ms to get its verdict, which is the append to etcd and the witnesses. With 64 threads, 194 leases committed in a second there.
 
-Delivery has no figure: those runs reached their time limit before it ended.
+Those runs reached their time limit before delivery had ended. On a loaded machine, one run delivered 1,000 outputs of 0.5 MB to a folder at 415 a second. Delivery was not changed.
