@@ -209,3 +209,17 @@ def test_a_container_is_resolved_at_submission(carousel):
     for did, cause in [("helix:empty", "no file in"), ("helix:typo", "not found"), ("x", "SCOPE")]:
         with pytest.raises(BadInput, match=cause):
             submit(carousel, "refused", {"rucio_did": did})
+
+
+def test_a_dataset_that_a_redo_leaves_with_no_task_loses_its_files(carousel):
+    script = 'echo x > {output}/log; if grep -q "$CUT" {input}; then cp {input} {output}/a.sel; fi'
+    submit(carousel, "cut", script=script, env={"CUT": "run"})
+    inputs = {"outputs_of": "cut", "files": ["*.sel"], "group_by": "dataset"}
+    submit(carousel, "kept", inputs, script="cat {inputs} > {output}/all")
+    words = "register", "kept", "--rse", RSE, "--dataset", f"{SCOPE}:kept.{{dataset}}"
+    assert "2 added" in carousel(*words)
+    carousel("amend", "cut", "--env", "CUT=run2")
+    carousel("redo", "cut", "--revision", 1, "--name", "tighter", "--yes")
+    carousel.client.wait(["cut", "kept"])
+    assert "1 added, 2 detached" in carousel(*words)
+    assert not list(carousel.rucio.list_files(SCOPE, "kept.run1"))

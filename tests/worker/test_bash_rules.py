@@ -176,3 +176,8 @@ async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
 async def test_the_twin_of_a_failure_that_passes_has_a_whole_output_and_commits(bench, lines):
     """The journal has these pairs. A rule that fails the faulty one must spare its twin."""
     assert await commits(bench, lines)
+
+
+async def test_so_does_an_expression_of_two_lines(bench):
+    lines = "echo 'n=$(echo 0; echo 0); echo $((n + 1))' > s; echo echo >> s; bash s"
+    assert "skipped a command" in (await bench.fail(SCRIPT, lines, ">", "x")).cause

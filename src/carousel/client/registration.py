@@ -9,7 +9,7 @@ import json
 import re
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from decimal import Decimal
@@ -70,6 +70,7 @@ class Registration:
         self._replicas: defaultdict[str, dict[str, File]] = defaultdict(dict)
         self._settled: dict[str, tuple[set[str], bool]] = {}  # by dataset: files, and is closed
         self._removed: set[str] = set()  # collected outputs that have no replica any more
+        self._others: set[str] = set()  # datasets with a matching name and no file of ours
         self._is_behind = True
 
     def follow(self, every_s: float, watch: Callable[[Registered | CarouselError], object]) -> None:
@@ -148,6 +149,7 @@ class Registration:
                 void.update(self._replicas[output])
         if self._last and not any(self._replicas.values()):
             raise BadInput(f"no delivered file of {self.campaign} matches --files and --under")
+        wanted |= {dataset: {} for dataset in self._emptied(rucio, wanted.keys(), void)}
         for dataset, files in wanted.items():
             goal = set(files), self.done.ending == "complete"
             if self._settled.get(dataset) != goal:
@@ -156,6 +158,16 @@ class Registration:
                 self._settled[dataset] = goal
         self.done.datasets = {f"{self._scope}:{it}": len(its) for it, its in wanted.items() if its}
         self._remove_collected(rucio)
+
+    def _emptied(self, rucio: Any, present: Collection[str], void: set[str]) -> set[str]:
+        """Return the datasets that list superseded files, though no task belongs to them now."""
+        pattern = {"name": self._template.replace("{dataset}", "*")}
+        found = set(self._settled)
+        for dataset in rucio.list_dids(self._scope, [pattern], "dataset") if void else ():
+            if dataset not in present and dataset not in found and dataset not in self._others:
+                has_void = any(it["name"] in void for it in rucio.list_files(**self._did(dataset)))
+                (found if has_void else self._others).add(dataset)
+        return found.difference(present)
 
     def _tasks(self) -> pl.DataFrame:
         """Return the campaign's manifest, with the name of each task's dataset in Rucio."""

@@ -7,7 +7,10 @@ UNKEPT_BYTES = 1 << 16
 LINE_BYTES = 1 << 10
 _ERROR_TOKEN = b'(error token is "'
 # Under `source` or `eval`, even `bash -e` then skips a command. `((`, `[[` and `let` have a status.
-_BAD_ARITHMETIC = re.compile(rb": line \d+: (?!(?:\(\(|\[\[|let): ).{0,900}\(error token is ")
+# The expression may have several lines, but the match never runs on into the next message.
+_BAD_ARITHMETIC = re.compile(
+    rb"(?s): line \d+: (?!(?:\(\(|\[\[|let): )(?:(?!: line \d+: ).){0,900}\(error token is "
+)
 
 
 class Log:

@@ -189,3 +189,14 @@ def test_a_restore_from_before_the_approval_waits_for_approval_again():
     approve(site)
     site.settle()
     assert site.status("reco").delivered == FILES
+
+
+def test_a_redo_cannot_mend_the_trial_with_a_command_that_the_bulk_would_not_run():
+    site = tried()
+    site.wait(1_000)
+    with pytest.raises(Conflict, match="carousel amend reco"):
+        site.engine.redos.review(
+            c.Redo(campaign="reco", name="fix", tasks=["1"], command=["new"]), [], []
+        )
+    for redo in {"tasks": ["1"]}, {"revision": 1, "command": ["new"]}:
+        site.engine.redos.review(c.Redo(campaign="reco", name="fix", **redo), [], [])

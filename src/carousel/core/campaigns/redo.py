@@ -276,6 +276,13 @@ class Redos:
                 "submit it under a new name"
             )
         others_too = redo.missing_inputs or redo.revision == named.revision
+        is_other_command = redo.command not in (None, named.root.facts.commands[-1])
+        becomes_the_roots = named.step or (named is named.root and others_too)
+        if named.on_trial and is_other_command and not becomes_the_roots:
+            raise Conflict(
+                f"{named.root.name} is on trial, and its other tasks would not run this command. "
+                f"Give it to `carousel amend {named.root.name}`, which runs the trial again"
+            )
         if _amends_step(named, redo) and not (named.ended or others_too):
             raise Conflict(
                 f"a step has one command, so the unfinished tasks of {named.name} would run this "
