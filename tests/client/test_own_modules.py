@@ -351,3 +351,16 @@ def test_a_task_has_the_notebooks_settings_of_a_library(mapped, library, cells):
     if not importlib.util.find_spec(library):
         pytest.skip(f"{library} is not installed")
     assert mapped(cells) is None
+
+
+def test_a_global_that_the_caller_has_deleted_fails_the_task(mapped):
+    cells = "del myconfig.CUT\nf = lambda: getattr(myconfig, 'CUT', 0)"
+    assert advised(mapped(cells)) == ["myconfig.CUT"]
+
+
+@pytest.mark.xfail(strict=True, reason="a known issue: the wrapper hides the parameters")
+def test_no_input_goes_to_an_optional_parameter_behind_a_bare_decorator(tmp_path):
+    function = eval("(lambda f: lambda *paths: f(*paths))(lambda a, verbose=False: 1)", {})
+    (tmp_path / mapped_task.FUNCTION).write_bytes(mapped_task.pack(function))
+    task = SimpleNamespace(sent=tmp_path, output=tmp_path, inputs=["a", "b"], columns={})
+    assert not forked(lambda: mapped_task.run(task))()[0]

@@ -5,6 +5,7 @@ No module is imported again, since that may have side effects.
 See journal/bugs/map-misses-changes.md.
 """
 
+import contextlib
 import dis
 import os
 import sys
@@ -14,7 +15,7 @@ from pathlib import Path
 from types import FunctionType, ModuleType
 from typing import Any
 
-from carousel.client.mapped_task.fingerprints import Expected, Fingerprints
+from carousel.client.mapped_task.fingerprints import ABSENT, Expected, Fingerprints
 from carousel.client.mapped_task.reducers import cannot_be_imported, nested_code
 from carousel.errors import BadInput
 
@@ -67,7 +68,7 @@ def _reach(
         fingerprints.functions.update([it] if type(it) is FunctionType else [])
         if getattr(it, "__module__", None) in modules:
             names.add(it.__qualname__.partition(".")[0])
-    due = {(module, name) for module, values in modules.items() for name in values}
+    due = {(module, name) for module, values in modules.items() for name in _globals_of(values)}
     while True:
         for function in fingerprints.functions - followed:
             followed.add(function)
@@ -79,13 +80,22 @@ def _reach(
             return digests, names
         due -= reached
         for module, name in sorted(reached):
-            value, whole = modules[module][name], f"{module}.{name}"
+            value, whole = modules[module].get(name), f"{module}.{name}"
             is_submodule = type(value) is ModuleType and value.__name__ == whole
             if name.startswith("__") or is_submodule:
                 continue
             digest = fingerprints.of(value)  # even an ignored value leads to further code
             if not any(f"{whole}.".startswith(f"{it}.") for it in ignored):
-                digests[module, name] = digest
+                digests[module, name] = digest if name in modules[module] else ABSENT
+
+
+def _globals_of(values: dict[str, Any]) -> set[str]:
+    """Return a module's globals, with those that its file sets and that have since been deleted."""
+    names = set(values)
+    with contextlib.suppress(OSError, SyntaxError):  # the file may have been edited since
+        code = compile(Path(values["__file__"]).read_bytes(), values["__file__"], "exec")
+        names.update(it.argval for it in dis.get_instructions(code) if it.opname == "STORE_NAME")
+    return names
 
 
 def _names_in(function: FunctionType) -> Iterator[str]:

@@ -24,6 +24,7 @@ import cloudpickle
 from .reducers import CACHED, cannot_be_imported, own_attributes
 
 DIGEST_BYTES = 4
+ABSENT = b"-"  # the digest of a global that has been deleted
 MOST_MAPPED_BYTES = 1 << 28  # to pickle a mapped file is to copy it into memory
 _LOCKS = type(threading.Lock()), type(threading.RLock())
 
@@ -45,7 +46,7 @@ def differing(expected: Expected, sent: str) -> list[str]:
         f"{name}.{key}"
         for name, values in modules.items()
         for key, digest in expected.digests[name].items()
-        if key not in values or fingerprints.of(values[key]) != digest
+        if (fingerprints.of(values[key]) if key in values else ABSENT) != digest
     ]
 
 
