@@ -136,7 +136,7 @@ Limits and the timer of cuts changed after the table above. So the weeks were ru
 | urgent campaign, hours | 2.7 | 2.5 | 2.3 | 4.0 | 1.6 | 2.0 |
 | over its calm time | 1.23 | 1.04 | 1.00 | 1.03 | 1.00 | 1.11 |
 
-**Helix in full has no result with the steering.** Its simulation was stopped after 44 CPU-minutes, and the old scheduler's took 25. So the leader's cost for each task may be much higher than before.
+**Helix in full has no result with the steering.** Its simulation was stopped after 44 CPU-minutes, and the old scheduler's took 25. So the leader's cost for each task may be much higher than before. It [ran to its end later](sweeps-in-batches.md).
 
 The test of the main job on a stand-in for Lustre timed out in one run of the whole suite, and passed in 16 runs alone. One file was never restored, and the site was overdue with that file.
 The stand-in marked a restore as running before it started the restore, so a kill of the gateway between the two would leave exactly that. The stand-in now does both in one step. A model that had not made that change then tested the cause:
