@@ -1,6 +1,6 @@
 """Works out from the `usage` rows whether a campaign had to yield.
 
-The rule and the limits are those of docs/scheduling.md, under Budgets and Yielding.
+The rule and the limits are those of docs/concepts/scheduling.md, under Budgets and Yielding.
 """
 
 import itertools

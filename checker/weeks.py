@@ -1,6 +1,6 @@
 """What ten weeks bring: renewed secrets, new addresses, an expired certificate and a lost rack.
 
-Each scene follows docs/upkeep.md. `unattended.py` judges them.
+Each scene follows docs/operating/upkeep.md. `unattended.py` judges them.
 """
 
 import random

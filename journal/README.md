@@ -1,8 +1,8 @@
 # The journal
 
 Each entry records one decision: the problem, what was tried, with its numbers, and why one option was chosen.
-An entry tells of the code as it was when it was written. [The manual](../README.md#manual) describes today's, and
-[docs/performance.md](../docs/performance.md) has the current figures.
+An entry tells of the code as it was when it was written. [The manual](../docs/README.md) describes today's, and
+[docs/reference/performance.md](../docs/reference/performance.md) has the current figures.
 
 An entry marked **Replaced** describes a design that is gone, wholly or in the part named. *The starting design* is the sketch from which
 the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is release 0.1.0.
@@ -184,7 +184,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [first-end-to-end](first-end-to-end.md) | the first whole version, which later ones are measured against |
 | [rehearsal-scale](rehearsal-scale.md) | why rehearsals were later than the simulator |
 | [helix-in-full](helix-in-full.md) | rehearsing 20 million files on a real cluster |
-| [earlier-figures](earlier-figures.md) | all that the manual of 0.1.0 measured. **Replaced** by [today's figures](../docs/performance.md) |
+| [earlier-figures](earlier-figures.md) | all that the manual of 0.1.0 measured. **Replaced** by [today's figures](../docs/reference/performance.md) |
 | [earlier-changes](earlier-changes.md) | the changes that led up to 0.1.0 |
 
 ## Bugs
@@ -260,6 +260,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [slow-receivers](slow-receivers.md) | Slow receivers hold the drives up |
 | [rolling-upgrade](rolling-upgrade.md) | Upgrading without a stop |
 | [members-of-bundles](members-of-bundles.md) | Naming a file inside a tar or zip, without growing the catalog |
+| [manual-in-six-parts](manual-in-six-parts.md) | The manual in six parts |
 | [short-steps](short-steps.md) | Short steps |
 | [downloads](downloads.md) | Downloads: the client is its request's only worker |
 | [reductions](reductions.md) | Reductions: a chain of ordinary steps |

@@ -11,7 +11,7 @@ They were flat because they showed CPU, summed over a run. Three other instrumen
 - **Stalls, one by one.** A beat on the loop every 5 ms noted the thread's CPU time. Whenever over 50 ms had gone, it wrote out the stacks that a thread had sampled since the last beat.
 - **Real history.** The 100,000 campaigns were submitted and cancelled through the API, in 25 minutes, and not put into the log.
 
-All figures here are single runs at a load of 40 to 130 on 32 cores. [The manual](../docs/performance.md#a-large-inventory) has those of the release.
+All figures here are single runs at a load of 40 to 130 on 32 cores. [The manual](../docs/reference/performance.md#a-large-inventory) has those of the release.
 
 ## Submits
 

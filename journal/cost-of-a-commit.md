@@ -62,7 +62,7 @@ puts off the one that was due, where there had been 30 to 39 steps a second for 
 
 ## Where it ended
 
-[performance.md](../docs/performance.md#commits) has the last three runs of each release. An earlier set, on a slower VM, lacked the last two rows
+[performance.md](../docs/reference/performance.md#commits) has the last three runs of each release. An earlier set, on a slower VM, lacked the last two rows
 of the table and the changes for appends. Two of its three runs of 0.4.0 were being traced.
 
 | | commits a second | p99 wait, ms | leader's cores |

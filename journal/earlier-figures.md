@@ -3,7 +3,7 @@
 These are the measurements that the manual gave at `25bf687`, release 0.1.0, in its own words: "now" and
 "here" mean that time. The scheduler, the layout of the core, the judging of peers, delivery and large
 transfers have been replaced since, so **none of this describes today's code**.
-[docs/performance.md](../docs/performance.md) has what does. They are kept for their methods, and as
+[docs/reference/performance.md](../docs/reference/performance.md) has what does. They are kept for their methods, and as
 something to compare a new run with. Run their commands in a checkout of `25bf687`, or of the revision that they name.
 
 ## Commits
@@ -658,7 +658,7 @@ Seed 9401 was used to tune the reading of linked tasks. So `joined`, `scattered`
 
 ### Requests, before the ceiling
 
-Thousands of [requests](../docs/requests.md) beside two productions, `reco` and the shorter `calib`. The rival's figure is in brackets. It reacts at once and keeps no shares.
+Thousands of [requests](../docs/concepts/requests.md) beside two productions, `reco` and the shorter `calib`. The rival's figure is in brackets. It reacts at once and keeps no shares.
 The targets are 2% behind it for `reco`, half its time for `calib`, and 10% for the waits. Seeds 1 and 12 were used to tune, and 21 of `picks`.
 
 ```sh
@@ -700,7 +700,7 @@ Of sites 10020 to 10025, five have a longest wait of 1 to 5 h, and **10021 [craw
 
 ### Yielding, before the ceiling
 
-`python bench/holdups.py hold stalled --seed 9402` sets [`--yield-after 12h`](../docs/scheduling.md#yielding). The healthy campaign of `hold` ends on day 67.70, against 67.34 with no fault.
+`python bench/holdups.py hold stalled --seed 9402` sets [`--yield-after 12h`](../docs/concepts/scheduling.md#yielding). The healthy campaign of `hold` ends on day 67.70, against 67.34 with no fault.
 That of `stalled` ends on day 67.36, against 66.91, and nobody has to yield. The target is 3% and those 12 hours.
 
 ### Several libraries, before the ceiling
@@ -744,16 +744,16 @@ Four rules were [chosen on these sites](mounts-and-sharers.md), and 140 of them 
 | `interrupted` | 8201 | 4,000 | 15.46 | 15.28 |
 | `dominoes` | 8201; 8202 | 4,000 | 42.95; 43.20 | 42.93; 43.01 |
 
-At 9,000, `dominoes` is **5% late**, since [that scale](../docs/rehearsal.md#what-is-played) magnifies real latencies too much.
+At 9,000, `dominoes` is **5% late**, since [that scale](../docs/operating/simulation.md) magnifies real latencies too much.
 
-[Helix in full](../docs/rehearsal.md#helix-in-full), with its three kills, took 67.89 days on seed 9301: **98.3%** of the bound, where the target is 99%. It committed 29 million
+[Helix in full](../docs/operating/simulation.md#helix-in-full), with its three kills, took 67.89 days on seed 9301: **98.3%** of the bound, where the target is 99%. It committed 29 million
 tasks in 98 minutes with no violation, and the slowest removal took 33 s. That is one run, on the large VM while other work kept all its cores busy.
 
 Simulating Helix with 20 million files takes **17 CPU-minutes** on the large VM when it is busy, in one run. The target is 10. Release 0.1.0, beside it, took 21.
 
 ### Baselines, before the ceiling
 
-What [other ways of reading](../docs/simulation.md#the-baselines) cost, simulated on seed 1 with
+What [other ways of reading](../docs/operating/simulation.md#the-baselines) cost, simulated on seed 1 with
 `bench/schedule.py helix joined lab --policy POLICY`. The lists of `lab` are in no order.
 
 | Site | Policy | Days | Mounts | Reads of each file | Drives reading |
@@ -776,7 +776,7 @@ What [other ways of reading](../docs/simulation.md#the-baselines) cost, simulate
 
 ### Forecasts, before the ceiling
 
-Each [forecast](../docs/forecast.md) in `status` is held against the real end, in the simulator and with no outage. It counts
+Each [forecast](../docs/guides/forecast.md) in `status` is held against the real end, in the simulator and with no outage. It counts
 from when 5% of a campaign has committed and its last rival has come. An error is a share of the campaign's
 whole duration, and a swing is the change between two forecasts. The target is an error of at most 10% throughout.
 
@@ -974,7 +974,7 @@ eight threads of one process, with a new client each time. The two releases took
 | Every campaign's row, a page at a time | 2.9 s |
 | The leader at rest; its memory; a follower's | 0.08 cores; 0.8 GB; 0.5 GB |
 
-Ended campaigns go to [the shelf](../docs/recovery.md#on-disk). `python -m bench.ended 100000 200000000` has 100,000 of 100 outputs each in one process, and then a full pass. Times are CPU-seconds of one run, on a busy machine.
+Ended campaigns go to [the shelf](../docs/internals/formats.md). `python -m bench.ended 100000 200000000` has 100,000 of 100 outputs each in one process, and then a full pass. Times are CPU-seconds of one run, on a busy machine.
 
 | with 100,000 ended | |
 | --- | --- |
@@ -1064,7 +1064,7 @@ In the first run no node was set aside. In the second, one was for a while.
 ### A site with mount rules
 
 `python bench/site_pace.py` rehearses workloads from the library, and through the gateway from a site with CTA's
-[mount rules](../docs/tape.md#sites-with-mount-rules) and other users. The target is within 3% for the first two. The site took longer by:
+[mount rules](../docs/operating/tape.md#sites-with-mount-rules) and other users. The target is within 3% for the first two. The site took longer by:
 
 | workload | on | |
 | --- | --- | --- |
@@ -1074,7 +1074,7 @@ In the first run no node was set aside. In the second, one was for a while.
 
 ### Unknown positions
 
-`python bench/unknown_positions.py` rehearses a workload at that site with its positions, and [without](../docs/inventory.md#unknown-positions). The cluster then knows
+`python bench/unknown_positions.py` rehearses a workload at that site with its positions, and [without](../docs/operating/inventory.md#unknown-positions). The cluster then knows
 when each file was taken, as after a scan, or only its name. The benchmark derives those times from the workload's order of taking, and leaves `cartridge_bytes` unset without `--cartridge-tb`.
 The target is 85% of the rate with positions. Each figure is one run, on a large VM that was loaded well past its cores.
 
@@ -1129,7 +1129,7 @@ machines' processors may differ by a factor of two.
 - With every process confined to two cores of one VM for 30 s (`lab DIR partial 4 all:overload`, twice), the leader stayed, no node was dropped, and commits stopped
   for 1.8 s at most. A `status` took up to 8 s, and a `submit` 20 s.
 
-That table was measured without [races](../docs/faults.md#a-node-that-is-slow-and-passes-its-probes), the leader's regular echoes and the alarm for a follower. With them, these faults have been
+That table was measured without [races](../docs/operating/nodes.md), the leader's regular echoes and the alarm for a follower. With them, these faults have been
 played only on one 32-core VM, which other work overloaded (`python -m checker lab DIR partial SEED storage:slow-net@30` and the like). Each cell is the worst of its row.
 
 | Fault | Played | No commit, s | Pace | `status`, s | Alarm, s |
@@ -1154,7 +1154,7 @@ MinIO and a restore: 10,492 commits, and 41 productions with a redo each. With t
 
 ### Upkeep
 
-`python -m checker lab DIR weeks SEED` follows [upkeep.md](../docs/upkeep.md) on one VM: three coordinators, six storage nodes in three racks, 32 slots, 400 more pilots, TLS and default timers.
+`python -m checker lab DIR weeks SEED` follows [upkeep.md](../docs/operating/upkeep.md) on one VM: three coordinators, six storage nodes in three racks, 32 slots, 400 more pilots, TLS and default timers.
 Campaigns, steps, redos and deliveries run throughout. Each figure is one run's longest time in which clients saw no commit, against a target of 5 s. No node or pilot ended.
 
 | | on 8 cores of its own | on cores that it shared | a run that was cut short |
@@ -1193,4 +1193,4 @@ answers at once. One run each, side by side on an 8-core VM. The leader's lease 
 
 ### A coordinator's memory
 
-12 GB for Helix in full: 2.5 for itself and etcd, 3 for names and task lists, and 6 for the largest bulk job. The names have since moved to [the index](../docs/performance.md#a-large-inventory).
+12 GB for Helix in full: 2.5 for itself and etcd, 3 for names and task lists, and 6 for the largest bulk job. The names have since moved to [the index](../docs/reference/performance.md#a-large-inventory).

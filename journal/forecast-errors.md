@@ -6,7 +6,7 @@ The [replay](one-forecast.md) was within 10% for nearly all long campaigns of th
 sites, and for about half of the short ones. It was not known how much better any forecast could be.
 
 The work was done on saved scenes: each look of a simulation was stored with the real end, so that a change to the replay could be
-judged in a minute. Sites 500 to 589 and seed 78 were used for that. docs/performance.md has fresh ones.
+judged in a minute. Sites 500 to 589 and seed 78 were used for that. docs/reference/performance.md has fresh ones.
 
 ## A second design: the real scheduler, run forward
 

@@ -80,7 +80,7 @@ before these changes, and 18 to 44% after. We did not trace why. In five of seve
 
 ## What is left
 
-[performance.md](../docs/performance.md#random-sites) has those sites again, with that one change. Of the causes that we traced, these remain.
+[performance.md](../docs/reference/performance.md#random-sites) has those sites again, with that one change. Of the causes that we traced, these remain.
 
 - **A newcomer behind a full buffer** (2043, 2196). While an older campaign always has a task due, nobody may start a new one. [Overtaking](steering.md#overtaking-built-landed-and-taken-out) cured that and clogged
   the buffer. Moving the older campaign's front to the shared files should do better, but in a tight buffer the guard's order decides where that front is. Not built.

@@ -2,7 +2,7 @@
 
 Three aims: a submission of 20 million tasks must not push other campaigns' p99 past 250 ms, the
 coordinator must fit in 4 GB, and a commit must cost no more than with 2 million files. Current
-figures are in docs/performance.md. Those here are single runs of `bench/coordinators.py`, or of one
+figures are in docs/reference/performance.md. Those here are single runs of `bench/coordinators.py`, or of one
 step alone.
 
 ## Stalls

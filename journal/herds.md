@@ -48,7 +48,7 @@ The first two had 60 s tasks and the rest 100 s. Each cell is: the longest gap i
 
 The changes within a row were not measured apart, but for the tickets: 0.4 ms of each side's handshake. In the first row no leader lost its lease, so
 the thread gave nothing there. It is for work of other kinds: `tests/consensus/test_lease.py` holds the loop for 3 s. The repeats were the waits' doing:
-a new leader gave up on absent workers after 15 s. [performance.md](../docs/performance.md#a-herd-of-pilots) has the figures from a quiet machine.
+a new leader gave up on absent workers after 15 s. [performance.md](../docs/reference/performance.md#a-herd-of-pilots) has the figures from a quiet machine.
 
 ## What failed
 

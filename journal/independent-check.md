@@ -332,7 +332,7 @@ Two passes were narrow.
 - The 9.1 s, against a limit of 10, came with the hot file's node killed, and 2,367 tasks that had no input on it.
   Such a node is still given 10 s to restart, so a load that stops sooner could break `goes_on`.
 - The 4.4 s, against 5, followed a failover of 2.8 s, with one batch of 37 commits between them. All 285 open tasks
-  had their inputs staged, and a new leader [holds such tasks](../docs/scheduling.md) for 3 s after the last worker's hello.
+  had their inputs staged, and a new leader [holds such tasks](../docs/concepts/scheduling.md) for 3 s after the last worker's hello.
 
 **`aimed` kept `claims` both times, but that says little about its fix.** In neither run did a file land in the first
 second after the paused node woke. The evidence is from a review of `32ea363`, which found two gaps:
@@ -466,7 +466,7 @@ lineage with no word from the catalog: an output is void if a bad run made it, o
 | Beside a paused campaign, a new one ran 1.8 tasks a second for over a minute, with most of 32 slots idle and over 50 unlinked tasks waiting | `stalls` again | Perhaps it had no room but the one task that a starved campaign is always allowed. Not traced | None |
 | The leader used a whole core for about 30 commits a second | a profile of `reads` and `stalls` | `status` had 40% of the interpreter's samples. Over a third of that went on the run times of campaigns with nothing running | Those are skipped, and all who ask together share one answer. The gain was not measured |
 | `tests/checker` failed | | `in_time` had no doctored record | It has one |
-| The manual did not say what a restore does to productions | one restore with two under way | Removed intermediates were reported as lost, and tasks that ran again met their first outputs at the destination. Each raised an alarm that named a cure | [recovery.md](../docs/recovery.md#backup-and-restore) says so |
+| The manual did not say what a restore does to productions | one restore with two under way | Removed intermediates were reported as lost, and tasks that ran again met their first outputs at the destination. Each raised an alarm that named a cure | [recovery.md](../docs/operating/recovery.md#backup-and-restore) says so |
 
 ### Stalls that were not explained
 
@@ -587,7 +587,7 @@ matched their inputs. In 158 respellings of an inventory, a task table, a list, 
 
 Connections to storage nodes, probes, races, the unlink's guard, the workers' keepers and the split of the cap had all changed since
 cuts and packet loss were last played. A model that had written none of the code listed the promises again, and ran the lab on one shared 32-core VM.
-Each of the five promises has a check, and so has each row of [the table of failures](../docs/promises.md#when-machines-fail).
+Each of the five promises has a check, and so has each row of [the table of failures](../docs/concepts/promises.md#when-machines-fail).
 The design's speeds and the scheduler's quality have none, and are left to the benchmarks.
 
 | part and seed | code | load at start; end | faults | commits | broken, of 30 checks |

@@ -20,6 +20,6 @@
 - Refusing every last line with no end. A cut size, checksum or name fails loudly at the recall or the submission, so only the dataset needed it.
 - Three earlier looks at [the rewritten file](bugs/r16-rewritten-file-passes-for-repack.md) sought a rule by which `add` could tell. There is none. They missed that the operator knows, and can be asked.
 
-**What nobody can see** is now among the assumptions of docs/promises.md: a listing cut at a line's end (except under `psql`'s row count, which is checked), and a rewritten file that is listed as before or vouched for wrongly.
+**What nobody can see** is now among the assumptions of docs/concepts/promises.md: a listing cut at a line's end (except under `psql`'s row count, which is checked), and a rewritten file that is listed as before or vouched for wrongly.
 
 **Tests that changed with the contract.** The expected failure `test_a_file_that_passed_for_a_repack_can_still_be_corrected` gave way to `test_a_file_with_no_checksum_moves_only_on_the_word_that_it_is_unchanged`. The title `Site,CERN,Tier0,raw,2027` and the heading `checksum` moved from the accepted cases to the refused ones.

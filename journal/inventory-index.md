@@ -59,7 +59,7 @@ the column of cartridges, in case a repack wrote to it; now the repack copies. A
 Three scripts that flip a bit in a task list of 8 no longer find such a blob, since short lists now travel in the log. One with a list of 5,008 took
 their place. It also rots a piece of the list, and every 61st byte of the leader's index, and all outputs were right.
 
-The figures above are single runs on a machine with a load of 50 to 150, and are CPU times where they can be. [performance.md](../docs/performance.md) has those of a whole cluster.
+The figures above are single runs on a machine with a load of 50 to 150, and are CPU times where they can be. [performance.md](../docs/reference/performance.md) has those of a whole cluster.
 
 ## Not shown
 

@@ -4,7 +4,7 @@
 
 **Method.** The timed part of `bench/realjob.py --tls`, on fresh 32-core AMD EPYC VMs without AVX-512. Each change had a switch, and all ran in turn on one set of cartridges,
 with no check of the outputs. A figure is **one run** of 6 to 9 s, and like runs differ by 5%, or by a third on a crowded host. So we also counted *hops*: the bytes on loopback for each
-byte from tape, which no neighbour changes. The least is 2.29. [The manual](../docs/performance.md#real-bytes) has the checked runs.
+byte from tape, which no neighbour changes. The least is 2.29. [The manual](../docs/reference/performance.md#real-bytes) has the checked runs.
 
 ## The account
 

@@ -1,7 +1,7 @@
 # How many commits one leader can make
 
 The aim was 20,000 a second with a p99 wait under 250 ms, from 1,000 connections and 200,000 slots
-(`bench/coordinators.py`). Current figures are in docs/performance.md, and the work on a full-size
+(`bench/coordinators.py`). Current figures are in docs/reference/performance.md, and the work on a full-size
 archive is in [full-size.md](full-size.md). Each figure below is one run. "Busy" is a 32-core VM at a
 load of 30 to 120, and "quiet" a like one with nothing else on it.
 

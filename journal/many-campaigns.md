@@ -59,7 +59,7 @@ A model tester showed these on real processes. In each, something that had been 
 
 ## What was missed
 
-[The figures](../docs/performance.md#many-campaigns) were short of two aims. [The last part](#a-site-of-200-million-files) has what was done about them since.
+[The figures](../docs/reference/performance.md#many-campaigns) were short of two aims. [The last part](#a-site-of-200-million-files) has what was done about them since.
 
 **200 submits a second, with a p99 of 0.1 s.** Eight clients get 90, with 0.15 s, and eight threads of one process that each make a new client get 24 to 39. A submit alone takes 50 ms, so eight that wait for their answers cannot pass 160.
 It waits in turn for several appends: one proves that the caller is still there, and others carry `Declared`, the change of phase and `Settled`. Between those come two jobs in threads and a barrier to the nodes. The leader's 5.8 ms for each would also fill
@@ -105,7 +105,7 @@ All times here are from a shared VM whose load went from 20 to 110, on which a f
 
 A run at 20 million gave 56 bytes of disk a file, and 65 of memory on a follower. That predicted 11.2 GB of disk for each coordinator, and the run at 200 million took 11.9.
 The guess that it would meet some hard wall was wrong: the earlier attempt had only been stopped too soon, since adding the files takes 17 minutes.
-[performance.md](../docs/performance.md#a-large-inventory) has its figures. It ran before any of the changes below.
+[performance.md](../docs/reference/performance.md#a-large-inventory) has its figures. It ran before any of the changes below.
 
 ### A deposed leader kept its catalog
 

@@ -75,7 +75,7 @@ A notebook's `__init_subclass__` or metaclass no longer runs again in a task, so
 
 ## What is left
 
-Which names a program looks up cannot be decided without running it. The manual lists [what no copy can do](../docs/api.md#what-a-mapped-task-gets-of-a-notebook).
+Which names a program looks up cannot be decided without running it. The manual lists [what no copy can do](../docs/guides/python.md#what-a-mapped-task-gets-of-a-notebook).
 Of 29 further notebooks that use pandas, polars, joblib, attrs, NumPy and odd classes, none was wrong. Three fail loudly, as in 0.5.0: a `ctypes.Structure`, a `msgspec.Struct`, and a metaclass that forbids `setattr` on a class with an object as its attribute.
 Python 3.13 got 200 of 200 random notebooks right.
 

@@ -52,7 +52,7 @@ That was a wrong lead: small visits cost 1 to 2%. On a quiet VM, three staggered
 with 6 to 10 drives empty. That is when `skim` ends. A dump of the gateway's visits showed a dozen with exactly two reads on order. They had been begun for
 `skim`, and went on to pay others' debts; a campaign that has ended has no window, and orders are sized by the window. The library keeps a cartridge
 mounted for a while, and the simulator refills an order at once, so neither minded. A site unmounts when its queue is dry, and each pair then waited an
-hour. Such a visit now passes to the campaign that it feeds most. [performance.md](../docs/performance.md#tape) has the result.
+hour. Such a visit now passes to the campaign that it feeds most. [performance.md](../docs/reference/performance.md#tape) has the result.
 
 Queueing ahead has a price of its own: a campaign that arrives a moment after another finds an hour of visits already ordered, and needs those cartridges again.
 In one run of `sparse` that made 1,463 mounts for 1,200 cartridges.

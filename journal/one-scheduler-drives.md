@@ -169,7 +169,7 @@ The two joins of `pairs.py` ran only on seed 1: `paireven` takes 40.49 days (40.
 | `interrupted` takes 3 to 4% longer than under 0.5.0. | On a site with requests, a production may have only 55% of the room open. With 24 drives that is too little, and the drives idle for 2.6% of the time. Before that limit it took 13.84 days against 13.81. |
 | `reco` ends 7 to 9% later in `dominoes`. | Sick, urgent campaigns keep their priority, and take whatever drive time their room allows. The mounts are no longer the cause. What the rest costs was not measured. |
 | `reco` ends 8 to 10% later in `late`, and 3 to 4% later in `latepass` and `aside`. The site's end is within 1%. | Not traced. The likely cause is that the shorter campaign gets its second reads before the older one has ended. |
-| `reco` ends 3% later in `conditions`, on day 27.2. The target in docs/performance.md is 27.0. | Not traced. The first model had the same figure. |
+| `reco` ends 3% later in `conditions`, on day 27.2. The target in docs/reference/performance.md is 27.0. | Not traced. The first model had the same figure. |
 | `busy` takes 1.4% longer on one seed of two. | Not traced. |
 | The median wait of `series` is 18 to 27% above the rival's. | Not traced. It is not the wait for an errand: without that wait, small `series` has the same median. |
 | A crowd still costs more than its own drive time. | In `trains`, about 600 of 880 visits for requests cut a sweep short, and each cut is one more mount. Most requests come alone, so there is no errand to wait for. Sweeping on after them is slower for linked tasks. |

@@ -2,7 +2,7 @@
 
 The model's scheduler ([room](one-scheduler-room.md), [drives](one-scheduler-drives.md)) has no storage nodes, no failover and no failing reads.
 This entry says how it became `core/recall/steering/`, and where it departs from the model.
-[docs/steering.md](../docs/steering.md) has the rules and the proof.
+[docs/internals/steering.md](../docs/internals/steering.md) has the rules and the proof.
 
 ## The proof stays the guard
 

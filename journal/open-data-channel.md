@@ -4,7 +4,7 @@
 XRootD and dCache let a trusted network carry data in the clear. We wanted that too, but a changed or replayed byte must never reach a task or an output. An Adler-32 cannot promise that, since adding 1, −2 and 1 to three bytes keeps it.
 
 **Design.** Requests and replies stay inside TLS. The server draws a key for one transfer and puts it in its reply. The body follows on the same socket, outside TLS, in frames of 256 KiB with a tag each.
-The nonce is the frame's number, so no frame fits another place or another transfer. [The manual](../docs/security.md#the-open-data-channel) has the setting.
+The nonce is the frame's number, so no frame fits another place or another transfer. [The manual](../docs/operating/security.md#the-open-data-channel) has the setting.
 
 | choice | why |
 | --- | --- |

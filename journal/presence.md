@@ -20,7 +20,7 @@ slots, a 24 MB cap, five overlapping campaigns, faults of 25 s, one machine, one
 | the leader cut off from tape and clients | 21.0 | 0.4 | 0% | 105% | none | 1 |
 
 The last two "after" rows come from a run with faster tape and a 36 MB cap. The one alarm "before" was about a
-waiting barrier. The figures on separate machines are in [docs/performance.md](../docs/performance.md#faults).
+waiting barrier. The figures on separate machines are in [docs/reference/performance.md](../docs/reference/performance.md#faults).
 
 ## A leader that some cannot reach
 

@@ -18,7 +18,7 @@ anything was built, since the catalog, the scheduler and the operators' verbs al
 | C. Every unfinished task of every accepted campaign | Nothing, unless an owner says so | No eviction, so gridlock must be prevented at admission. A stalled campaign delays those that share its inputs. |
 
 The figure for A is from the starting design's throw-away model. We did not build B: it fails on
-checkability, not on speed. Our own measurements of the window baseline are in docs/simulation.md.
+checkability, not on speed. Our own measurements of the window baseline are in docs/operating/simulation.md.
 
 ## The choice
 

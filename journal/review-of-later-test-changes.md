@@ -44,7 +44,7 @@ Another model, which had written none of these changes either, ran them.
 | --- | --- | --- |
 | `test_forecaster.py` | The old bound is back as an expected failure, on the time that is withheld. The test that nothing is promised stays beside it | The median is 33% early, and the first look 68% |
 | `test_plan.py`, `urgent` seed 3 | Expected to fail at 5% again. The test of the stated doubt no longer asks for a wrong time | 14.1 hours for 24.2 |
-| `bench/forecast.py` | A campaign that never had a forecast is a miss, and is listed. The medians are of the others | "35 of 35" was 35 of 38, and "31 of 40" was 31 of 70. [The manual's table](../docs/performance.md#forecasts) is measured anew |
+| `bench/forecast.py` | A campaign that never had a forecast is a miss, and is listed. The medians are of the others | "35 of 35" was 35 of 38, and "31 of 40" was 31 of 70. [The manual's table](../docs/reference/performance.md#forecasts) is measured anew |
 | `is_handed_over` | The worker's fault must strike its link to storage, and the file must be claimed meanwhile. From 5 s after the fault, an alarm must name both the worker and the holder | Five doctored records that passed now fail. Two runs of the lab's `partial`, with twelve faults of workers and 72 such moves, gave no false alarm |
 | "Intermediates kept" | The judge works out for itself what was owed when a destination went, and the excuse ends at delivery | A planted leak that passed is now caught. None of eleven seeds with `redirect` had reached the case, so two tests stage it |
 

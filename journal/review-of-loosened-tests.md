@@ -22,7 +22,7 @@ Each ran, and passes.
 | A task with an unreadable input | In the test's scene, 0.3.0 left 10 of its 20 inputs on tape. Now all are read before the third failure, also with the old test's faults | The check went in 36c73787, whose message gives no reason for that. It costs reads and room, and no data. Not fixed |
 | 0.4.0's new assumptions: rot, a proxy's late request, shares that all nodes in reach misremember, a rewritten file, a status that a program drops | Expected failures for these went, at least by name | Weaker promises, and no fixes. All but the shares say why nothing can tell the cases apart. Those arguments were not checked |
 | "It resumes unattended" | Now also broken by one dead coordinator with two racks, or one dead witness of a single coordinator | Sound: the old rule served an old catalog. The changelog has it |
-| "A stalled campaign delays nothing else" | A stalled step's unread inputs count against its parent's group | New, for the sake of `--outputs`. It is in docs/known-issues.md |
+| "A stalled campaign delays nothing else" | A stalled step's unread inputs count against its parent's group | New, for the sake of `--outputs`. It is in docs/reference/known-issues.md |
 | No lease for `worker_grace_s` after a failover | A new wait, also for `max_running` | Sound: a lease was lent twice. The changelog has it |
 | "A `submit` waits 4 s" | "Besides the time of any failover" | The words were fitted to a measured 5.3 s. It is a fair reading, and no fix |
 | The port of `repeated-redo-has-no-claims` | It checks that the repeat says "queued". It has no failover, no wait for the claims and no staged file | Narrower. A copy of the script that uses `{inputs}` ran once, and holds |

@@ -49,4 +49,4 @@ etcd now gets its files through descriptors in memory. It therefore never sees a
   Six rounds of that alone, under steady writes, had no gap over 0.3 s. The restart of the node with the hot file, which that scene includes, is the next suspect.
   [commit-gaps.md](commit-gaps.md) has what later runs showed.
 
-The figures are in [docs/performance.md](../docs/performance.md#upkeep).
+The figures are in [docs/reference/performance.md](../docs/reference/performance.md#upkeep).

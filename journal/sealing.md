@@ -72,7 +72,7 @@ Eight threads that each make a new client keep their process at 0.8 cores at 59 
 `bench/coordinators.py --files 300000 --connections 100 --slots 10000 --rate 3000 --processes 2` ran for 12 s, three times for each release in turn, at a load of 60 to 110. Both kept up, and no commit was wrong.
 The leader took 0.43 to 0.47 cores in 0.3.0, and **0.50 to 0.56** now. A commit's p99 was 149 to 254 ms, and is **339 to 397**.
 
-A quiet VM confirmed it at 20,500 a second ([the command and the runs](../docs/performance.md#commits), at `e89a058d`). The leader took 0.83 to 0.90 cores in 0.3.0, with a p99 of 376 to 609 ms.
+A quiet VM confirmed it at 20,500 a second ([the command and the runs](../docs/reference/performance.md#commits), at `e89a058d`). The leader took 0.83 to 0.90 cores in 0.3.0, with a p99 of 376 to 609 ms.
 It is now saturated, at **0.98 to 1.04**, with a p99 of **1,174 to 3,268**, and one run of three made only 18,332 a second.
 
 Three leaders were then sampled with `py-spy --gil`, for 12 s at 200 Hz, at 8,000 commits a second with 80,000 slots. Each is one run on a busy machine. The first two ran side by side, and the third later.

@@ -13,7 +13,7 @@
 | HTTP from any coordinator, not the worker's link | 20,000 copies would queue before the leader's verdicts |
 | not from storage nodes | they would need repair, and a place in backups |
 
-Sending every file that a command happens to name was rejected: `/usr/bin/gzip` and a file on the workers' own disks look the same. So the tester's script, which names a shared disk, still shows its mix, and docs/promises.md now states that assumption. `tests/cli/test_send.py` has its scene with `send`.
+Sending every file that a command happens to name was rejected: `/usr/bin/gzip` and a file on the workers' own disks look the same. So the tester's script, which names a shared disk, still shows its mix, and docs/concepts/promises.md now states that assumption. `tests/cli/test_send.py` has its scene with `send`.
 
 **Pace.** A coordinator writes 200 MB/s in chunks of 256 KiB to 128 workers at a time, lets 1,000 wait, and tells the rest to come back, which they do after up to a minute. `python -m bench.sent`, with three coordinators, TLS and a connection for each pilot, once each on a machine with a load of 30 to 45:
 

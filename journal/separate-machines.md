@@ -95,7 +95,7 @@ but still 0.93 at 6. The rate hardly moved, since the coordinators and storage n
 
 ## Again on 26 machines
 
-These were other machines of the same sizes, for 22 minutes. [docs/scaling.md](../docs/scaling.md) has their figures. The
+These were other machines of the same sizes, for 22 minutes. [docs/internals/architecture.md](../docs/internals/architecture.md) has their figures. The
 rows with 6 and 12 nodes ran on one cluster: 6 nodes, 12 twice, 50 ms, the failover, the cut, 500 workers, and commands.
 
 ### A storage node that hung

@@ -1,6 +1,6 @@
 # The order of reads on serpentine tape
 
-Every time here is calculated from CTA's fitted costs of a locate ([docs/tape.md](../docs/tape.md#serpentine-tape)). No drive was measured.
+Every time here is calculated from CTA's fitted costs of a locate ([docs/operating/tape.md](../docs/operating/tape.md#serpentine-tape)). No drive was measured.
 
 ## The problem
 
@@ -32,7 +32,7 @@ The table gives the visit's time over that of LKH, a near-exact solver, and the 
 - Blocks of equal size lost 2.6% because most of them straddled two bands.
 - LKH is no oracle. On 1,000 files in runs of ten, one trial of LKH was 7% slower than our order. The [lower bound](serpentine-bound.md) is the surer yardstick.
 
-[docs/performance.md](../docs/performance.md#serpentine-tape) has the result on a fresh seed, beside the simple orders in `bench/alternatives/read_orders.py`.
+[docs/reference/performance.md](../docs/reference/performance.md#serpentine-tape) has the result on a fresh seed, beside the simple orders in `bench/alternatives/read_orders.py`.
 
 ## What stands in the way
 

@@ -52,7 +52,7 @@ Each column is one run with 2 million files, at a load of 40 to 60 on 32 cores. 
 With 200 million files, the changes to the round and to the first `status` and a load of 30 in place of 45 took the slowest `status` from 0.82 to 0.37 s. A new request committed 9.7 s after the kill before them, and 9.2 s after them.
 
 The middle column was the wrong guess that the largest shares of the profile made the answers slow. They were slow because the steps were long.
-[performance.md](../docs/performance.md#many-campaigns) has the figures with 200 million files.
+[performance.md](../docs/reference/performance.md#many-campaigns) has the figures with 200 million files.
 
 ## What is left
 

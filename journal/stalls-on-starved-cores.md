@@ -26,7 +26,7 @@ Two wrong guesses: that the `submit` was queued for room which the slow worker p
 ## The herd
 
 10,000 pilots on TLS lose their leader, on the quiet machine, with each coordinator and its relays pinned to one core. All were back after 30.6, 24.2 and 23.4 s with 0.4.0, and after 29.4, 23.5 and 29.3 s with `d1300c77`.
-*All* is 98% here, with commits going on. The run that had only 7,967 back after a minute did not recur. [The manual's 9 s](../docs/performance.md#a-herd-of-pilots) is for relays that have 2.4 to 4.2 cores, and was not measured again.
+*All* is 98% here, with commits going on. The run that had only 7,967 back after a minute did not recur. [The manual's 9 s](../docs/reference/performance.md#a-herd-of-pilots) is for relays that have 2.4 to 4.2 cores, and was not measured again.
 
 ## A failover with 10,000 campaigns
 

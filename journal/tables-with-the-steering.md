@@ -1,6 +1,6 @@
 # The manual's tables, with the steering
 
-The tables of [performance.md](../docs/performance.md#scheduling) were all the old scheduler's. They were measured again while the steering's rules were still changing, so no one commit has all the results.
+The tables of [performance.md](../docs/reference/performance.md#scheduling) were all the old scheduler's. They were measured again while the steering's rules were still changing, so no one commit has all the results.
 
 | Runs | Code |
 | --- | --- |
@@ -44,7 +44,7 @@ Three were cut off at 1,500 CPU-seconds, and three sooner.
 
 Site 10234 [clogs](bugs/scattered-requests-clog-linked-campaigns.md) on day 8: it reads **510 files a day, not 2,630**, and under 1,000 until day 24, where the run was stopped. Its productions alone would read 1,500. Sites 10224 and 10236 slow down too.
 
-Site 10021 has a tight buffer and a chain of tasks over the whole archive. In 0.4.0 it ends in 37 days, and its requests [wait](../docs/known-issues.md) for **a median of 6 days, and up to 32**, and one is queued for too long.
+Site 10021 has a tight buffer and a chain of tasks over the whole archive. In 0.4.0 it ends in 37 days, and its requests [wait](../docs/reference/known-issues.md) for **a median of 6 days, and up to 32**, and one is queued for too long.
 
 `python bench/compare.py 6100-6199 --no-deadlines --limit 400` runs 100 sites that mix layouts, linked tasks, pools, arrivals and sickness. Its *rivals* are
 release 0.1.0 and the policy in `bench/model`, cut off at 120 and 90 CPU-seconds. All 100 finish with no violation, and each has a rival's result.

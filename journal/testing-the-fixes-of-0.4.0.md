@@ -67,7 +67,7 @@ A clients' record at 71a7a2c1, of 332 campaigns, 4,719 commits and 36 faults, pa
 
 ## What the scheduler's fixes cost
 
-0.4.0 and the fixes to requests, seats, budgets and second copies were run on the same quiet 32-core machine, by the commands of docs/performance.md. The simulator repeats exactly, so each ran once.
+0.4.0 and the fixes to requests, seats, budgets and second copies were run on the same quiet 32-core machine, by the commands of docs/reference/performance.md. The simulator repeats exactly, so each ran once.
 
 | | 0.4.0 | fixed |
 | --- | --- | --- |

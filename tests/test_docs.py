@@ -9,10 +9,11 @@ import typer
 
 from carousel.cli.main import build
 from carousel.protocol.commands import Amend, AnyCommand, DestinationChange
+from tests.support import reference_pages
 
 ROOT = Path(__file__).parent.parent
 GUIDES = [ROOT / name / "README.md" for name in ("src", "checker", "tests/trials", "bench/fleet")]
-MANUAL = [*ROOT.glob("docs/*.md"), *GUIDES, *ROOT.glob("examples/*/README.md")]
+MANUAL = [*ROOT.glob("docs/**/*.md"), *GUIDES, *ROOT.glob("examples/*/README.md")]
 PAGES = [*ROOT.glob("*.md"), *MANUAL]
 JOURNAL = list(ROOT.glob("journal/**/*.md"))
 BASELINE = "84f9ff9"
@@ -57,7 +58,9 @@ def test_commands_have_the_options_that_they_are_given(page):
 
 
 def test_the_tests_that_hold_the_promises_exist():
-    rows = re.findall(r"\| `(\S+\.py)` \| `(\w+)` \|", (ROOT / "docs/promises.md").read_text())
+    rows = re.findall(
+        r"\| `(\S+\.py)` \| `(\w+)` \|", (ROOT / "docs/internals/testing.md").read_text()
+    )
     assert rows
     for file, name in rows:
         assert f"def test_{name}(" in (ROOT / "tests" / file).read_text(), (file, name)
@@ -79,7 +82,18 @@ def test_the_journals_index_has_one_line_for_each_entry(page):
 
 @pytest.mark.parametrize("command", get_args(AnyCommand), ids=lambda it: it.__name__)
 def test_the_api_page_has_every_command_with_its_fields(command):
-    lines = (ROOT / "docs/api.md").read_text().partition("### Commands")[2].splitlines()
+    lines = (ROOT / "docs/reference/http.md").read_text().partition("## Commands")[2].splitlines()
     (row,) = [it for it in lines if it[:1] == "|" and f"`{command.__name__}`" in it.split("|")[1]]
     fields = {*command.__struct_fields__, *DestinationChange.__struct_fields__ * (command is Amend)}
     assert fields - {"dry_run", "replace_superseded"} <= set(re.findall(r"`(\w+)`", row))
+
+
+def test_the_generated_pages_are_current():
+    for path, text in reference_pages.pages().items():
+        assert path.read_text() == text, "run scripts/write-reference"
+
+
+def test_the_index_lists_every_page():
+    index = ROOT / "docs/README.md"
+    listed = {index.parent / name for name in re.findall(r"]\(([^)#]*)\)", index.read_text())}
+    assert listed | {index} == set(ROOT.glob("docs/**/*.md"))

@@ -1,6 +1,6 @@
 # A command that read zeros back from its temporary file committed a wrong result
 
-**Fixed**, for every temporary file that is in the working folder or that a traced command removes. The rest is [an assumption](../../docs/promises.md#what-they-assume).
+**Fixed**, for every temporary file that is in the working folder or that a traced command removes. The rest is [an assumption](../../docs/concepts/promises.md#what-they-assume).
 
 **Found** while fixing [the same for outputs](unflushed-output-commits-zeros.md), and then shown on real processes. A thin pool filled up while a command wrote 30 MB to
 a temporary file, and then got room again. The command counted 8,196,096 of its 15,000,000 lines, removed the file, and that count committed.

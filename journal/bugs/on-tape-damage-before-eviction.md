@@ -13,4 +13,4 @@ Found by a model.
 **Cost, and what else was considered.** At such a site, one read from tape for each such file. If the site refuses to stage, a damaged and a sound file give the same answer to every call that is left, so nothing can tell them apart. With `drop`, the output is then refused, and its copies stay (`test_no_copy_is_dropped_on_that_word_alone`). Such a campaign needs the right to stage, or `--no-drop`.
 Refusing it without `drop` too was tried. That stopped three tests of plain deliveries for good, with no data at stake, so there the file counts, as in 0.4.0.
 
-**No fix exists for the rest**, so it is a limit of such a site, which [the manual](../../docs/storage.md#waiting-for-tape) states.
+**No fix exists for the rest**, so it is a limit of such a site, which [the manual](../../docs/guides/outputs.md#waiting-for-tape) states.

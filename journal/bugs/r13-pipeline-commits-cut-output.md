@@ -11,7 +11,7 @@ And it was too narrow: it could not see files, [`<(...)`](cut-output-still-commi
 
 **Fix.** Every command is accepted, and the tracer fails the attempt when a shell drops a stage's failure (`worker/pipelines.py`). A
 stage is a shell's child that is born with both ends of a pipe, which another process then takes for its input. So `$(...)`, `a > >(b)`
-and Python's `subprocess` are none, and their statuses stay their parents' business. [The manual](../../docs/workers.md#how-an-attempt-ends) lists the
+and Python's `subprocess` are none, and their statuses stay their parents' business. [The manual](../../docs/concepts/failures.md#how-an-attempt-ends) lists the
 exits that are taken for answers. The failure says how to let a stage fail, and `CAROUSEL_PIPEFAIL=0` turns the rule off.
 
 **Test.** `tests/worker/test_pipelines.py`, with broken and sound scripts under dash and Bash. Before the fix the broken ones were refused, or committed.

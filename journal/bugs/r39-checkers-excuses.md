@@ -1,6 +1,6 @@
 # The checkers had gained excuses after failing runs
 
-A model found them in the project's history. Another, which wrote none of the checks, judged each against [the promises](../../docs/promises.md), and took out those that no promise makes.
+A model found them in the project's history. Another, which wrote none of the checks, judged each against [the promises](../../docs/concepts/promises.md), and took out those that no promise makes.
 One had hidden a bug: [notices that repeat after a restore](restored-notices-unmarked.md). One had hidden a further harm of a known issue (the first row of the second table).
 
 *Promised* means that a promise or its assumptions say so. *Blind* means that the check cannot see it, and its manual says so. Those were not narrowed.

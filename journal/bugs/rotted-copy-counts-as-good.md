@@ -1,6 +1,6 @@
 # A copy of an output that has rotted counts as good until something reads it
 
-**Now a [stated assumption](../../docs/promises.md#what-they-assume).**
+**Now a [stated assumption](../../docs/concepts/promises.md#what-they-assume).**
 
 Known from the design.
 

@@ -12,7 +12,7 @@ Requests read scattered files, and each makes such a place. A place goes only wh
 | places in the archive with stakes | 49 | 72 | 91 | 101 | 122 | 149 |
 | stakes, % of the buffer | 9 | 22 | 43 | 55 | 58 | 65 |
 
-Stakes then stay near 70%. The newcomer's pool is also away every night. It shares every file, so all work nearly stops then. That halves the pace by itself, and [follows from the promises](../../docs/known-issues.md).
+Stakes then stay near 70%. The newcomer's pool is also away every night. It shares every file, so all work nearly stops then. That halves the pace by itself, and [follows from the promises](../../docs/reference/known-issues.md).
 
 | files read a day, and stakes at the last | days 8 to 10 | 10 to 12 | 18 to 20 | stakes, % |
 | --- | --- | --- | --- | --- |

@@ -1,16 +1,12 @@
-"""The commands of docs/production.md, as they stand there."""
+"""The commands of docs/guides/production.md, as they stand there."""
 
 import csv
 import json
-import os
-import re
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
-from carousel.net import ports
+from tests.support.manual import run_page
 
 ROOT = Path(__file__).parents[2]
 
@@ -24,19 +20,9 @@ def stars(*paths):
 
 
 def test_every_star_is_measured_in_spite_of_a_bad_release(tmp_path):
-    blocks = re.findall(r"```sh\n(.*?)```", (ROOT / "docs/production.md").read_text(), re.DOTALL)
-    script = "".join(blocks).replace("--port 0", f"--port {ports.claim_block().start}")
     (tmp_path / "examples").symlink_to(ROOT / "examples")
-    done = subprocess.run(
-        ["bash", "-ec", f"trap 'carousel down' EXIT\n{script}"],
-        cwd=tmp_path,
-        env=os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"},
-        stdin=subprocess.DEVNULL,
-        capture_output=True,
-        text=True,
-    )
-    assert done.returncode == 0, done.stdout + done.stderr
-    assert "The fluxes are wrong" in done.stdout and "0 outputs. The catalog agrees" in done.stdout
+    printed = run_page("guides/production.md", tmp_path)
+    assert "The fluxes are wrong" in printed and "0 outputs. The catalog agrees" in printed
     work = tmp_path / "work"
     measured = stars(*work.glob("catalogues/*.csv"))
     assert measured == pytest.approx(stars(work / "camera-stars.csv"), rel=0.05)

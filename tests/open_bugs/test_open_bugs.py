@@ -43,5 +43,5 @@ def test_the_promise_holds(script):
 
 
 def test_the_known_issues_list_each_script():
-    issues = (HERE.parents[1] / "docs/known-issues.md").read_text()
+    issues = (HERE.parents[1] / "docs/reference/known-issues.md").read_text()
     assert [script.stem for script in SCRIPTS if f"`{script.stem}`" not in issues] == []

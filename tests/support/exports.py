@@ -84,7 +84,7 @@ def tree(root: Path) -> dict[str, bytes]:
 
 
 def standing(root: Path) -> dict[str, bytes]:
-    """The files that stand, read by the rule that docs/storage.md gives to other programs."""
+    """The files that stand, read by the rule in docs/reference/manifests.md."""
     files, last = {}, {}
     for manifest in sorted(root.glob(f"{m.MANIFESTS}/*/*/*.jsonl")):
         for entry in map(json.loads, manifest.read_text().splitlines()):

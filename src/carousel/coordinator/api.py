@@ -1,4 +1,4 @@
-"""The HTTP API: routes, roles and bodies. docs/api.md describes it."""
+"""The HTTP API: routes, roles and bodies. docs/reference/http.md describes it."""
 
 import asyncio
 import time

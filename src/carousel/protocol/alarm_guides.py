@@ -1,6 +1,6 @@
 """The table of alarms: how urgent each kind is, what it puts at risk, and how to cure it.
 
-Notices, the page, the metrics, `carousel explain` and docs/alarms.md all come from this table.
+Notices, the page, the metrics, `carousel explain` and the manual all come from this table.
 Hooks' notices are stored, so a kind is never renamed or removed.
 """
 

@@ -1,4 +1,4 @@
-"""The bodies of the coordinators' HTTP API, which docs/api.md describes."""
+"""The bodies of the coordinators' HTTP API, which docs/reference/http.md describes."""
 
 from decimal import Decimal
 from typing import Annotated, Literal

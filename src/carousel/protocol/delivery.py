@@ -1,4 +1,4 @@
-"""What the leader has storage nodes do at a destination. docs/storage.md describes manifests."""
+"""What the leader has storage nodes do at a destination. The manual describes manifests."""
 
 from collections.abc import Sequence
 from typing import Literal

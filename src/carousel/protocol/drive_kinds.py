@@ -1,4 +1,4 @@
-"""What `drive = "LTO-9"` stands for. docs/tape.md gives the source of each figure."""
+"""What `drive = "LTO-9"` stands for. docs/operating/tape.md gives the source of each figure."""
 
 from typing import Literal
 

@@ -1,4 +1,4 @@
-"""Decides which tasks get room and where the drives go. docs/steering.md has the rules.
+"""Decides which tasks get room and where the drives go. docs/internals/steering.md has the rules.
 
 open      a task for all of whose inputs room is booked
 debt      a file that is booked and not yet ordered
