@@ -78,7 +78,8 @@ def restart_command(site: Site, name: str) -> str:
         if (site.folder / RUN_FOLDER / f"{name}.pid").read_text().split()[:1] == [str(os.getpid())]:
             where = f"{name} --cluster {shlex.quote(str(site.folder))}"
             return f"carousel down {where} && carousel up {where}"
-    words = shlex.join(["carousel", *sys.argv[1:], "--cluster", str(site.folder)])
+    cluster = [] if "--cluster" in sys.argv else ["--cluster", str(site.folder)]
+    words = shlex.join(["carousel", *sys.argv[1:], *cluster])
     return f"cd {shlex.quote(os.getcwd())} && {words}"
 
 

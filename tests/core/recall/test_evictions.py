@@ -3,6 +3,7 @@
 import pytest
 
 from carousel.protocol.commands import Amend, Limit, SettingsChange
+from tests.support.productions import Works
 from tests.support.scheduler import Site, each, groups, tidy
 
 FILES, ASKED = 400, range(200, 320)
@@ -84,3 +85,16 @@ def test_a_file_stays_for_a_second_reader_that_has_not_chosen():
     site.finish()
     assert max(site.reads.values()) == 2
     assert {site.reads[file] for file in ASKED[::10]} == {1}
+
+
+def test_a_step_with_the_raw_files_lets_them_go_with_its_parent():
+    site = Works(table=tidy(1_000, 1_000), shares=(70, 70, 60))
+    pairs = groups(range(1_000), 2)
+    site.head("production", pairs, seconds=10**6, max_running=1, keep_for="started")
+    site.step("check", "production", {"with_raw": True}, keep_for="started")
+    site.wait(600)
+    for first in range(980, 740, -20):
+        site.head(name := f"request{first}", each(range(first, first + 20)))
+        site.wait(3_000)
+        assert not site.catalog.campaign(name).unfinished
+        assert site.engine.scheduler.buffer.servable.sum() < 100  # of the 200 that fit

@@ -31,6 +31,7 @@ from carousel.core.catalog.shelved import (
     FILE_ID,
     Label,
     Shelved,
+    began_at,
     column_of,
     shelve_list,
     short_inputs,
@@ -316,6 +317,7 @@ class Sealing:
         """Let go of its facts, which are on the shelf."""
         facts, label = campaign.facts, cast(Label, campaign.label)
         label.kept_bytes = int(outputs * campaign.mean_output_bytes)
+        label.input_bytes, label.began_at = facts.input_bytes, began_at(facts)
         label.cancelled = facts.phase == Phase.CANCELLED
         label.group = campaign.spec.group and sys.intern(campaign.spec.group)
         self._count(campaign, outputs, 1)

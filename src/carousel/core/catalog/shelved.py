@@ -41,6 +41,8 @@ class Label(msgspec.Struct, gc=False):
     facts_bytes: int = 0
     facts_room_bytes: int = 0
     kept_bytes: int = 0  # by one copy of its outputs
+    input_bytes: int = 0
+    began_at: float | None = None
     cancelled: bool = False
     group: str | None = None  # that it names
 
@@ -56,6 +58,17 @@ class _Derived:
 
 
 _derived: Callable[[Callable[[Any], object]], Any] = _Derived
+
+
+def began_at(facts: Facts) -> float | None:
+    return facts.spans[0][0] if facts.spans else None
+
+
+def start_and_size(campaign: Campaign) -> tuple[float | None, int]:
+    """Return when a campaign first ran, and its input's bytes. The shelf is not read."""
+    if isinstance(campaign, Shelved) and campaign.sealed:
+        return campaign.label.began_at, campaign.label.input_bytes
+    return began_at(campaign.facts), campaign.facts.input_bytes
 
 
 def column_of(shelf: Shelf, label: Label, name: str) -> ShelvedColumn:

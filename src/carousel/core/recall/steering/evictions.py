@@ -9,6 +9,7 @@ import numpy as np
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import Copy
 from carousel.core.buffer.verdicts import Verdict
+from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.recall.guarded import Guarded
@@ -70,9 +71,16 @@ class Evictions:
         can_wait = (queue.campaign.state[tasks] == 0) & ~np.isin(tasks, started)
         if need.is_request:
             can_wait &= [self._books.loans[file] is not need.party for file in files.tolist()]
-        if self._room.is_backed_up(need, 1 / 2):
+        if self._is_backed_up(queue.campaign):
             return np.asarray(can_wait)
         return np.asarray(can_wait & (need.marks_of(tasks) == WAITING))
+
+    def _is_backed_up(self, campaign: Campaign) -> bool:
+        """A step's tasks wait for their parent's, so the parent's backlog counts for the step."""
+        need = self._books.needs.get(campaign.id)
+        if need and self._room.is_backed_up(need, 1 / 2):
+            return True
+        return bool(campaign.step and any(map(self._is_backed_up, campaign.step.parent.family)))
 
     def _evict(self, files: Ints, readers: Readers) -> None:
         books = self._books

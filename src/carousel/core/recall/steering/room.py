@@ -6,6 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
+from carousel.core.catalog.shelved import start_and_size
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints, distinct
 from carousel.core.recall.guarded import Guarded
@@ -64,8 +65,10 @@ MAX_FOLLOWED = 256  # tasks that are opened at a time in the line's order
 def _last_request_at(context: Context) -> float:
     """Return when the latest request began, so that a new leader keeps room as the last one did."""
     most_bytes = REQUEST * context.settings.cap_bytes
-    latest = (it.facts for it in context.catalog.campaigns[: -LATEST - 1 : -1] if it.reads_tape)
-    starts = (it.spans[0][0] for it in latest if it.spans and it.input_bytes < most_bytes)
+    latest = (it for it in context.catalog.campaigns[: -LATEST - 1 : -1] if it.reads_tape)
+    starts = (
+        at for at, size in map(start_and_size, latest) if at is not None and size < most_bytes
+    )
     return next(starts, -math.inf)
 
 
