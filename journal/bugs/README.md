@@ -1154,3 +1154,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [map-misses-changes](map-misses-changes.md) | `map` missed changes to a sent module |
 | [mention-of-inputs-passes-for-reading](mention-of-inputs-passes-for-reading.md) | A mention of the other inputs passed for reading them |
 | [usual-list-learns-from-cut-inputs](usual-list-learns-from-cut-inputs.md) | The usual list was learned from cut inputs |
+| [second-testers-of-trials-and-keep-for](second-testers-of-trials-and-keep-for.md) | What new testers found in trials, Rucio, `map` and `keep_for` |
