@@ -21,7 +21,7 @@ The index gives only a place to look. A bundle that has changed since it was ind
 
 | what | result |
 | --- | --- |
-| members of 0.5 MB, 32 to a task, on 32 quiet cores (`bench/members.py`) | 1,700 to 3,000 a second. **The target of 5,000 is missed.** The runs took 10 to 14 s with their start, and were not profiled |
+| members of 0.5 MB, 32 to a task, on 32 quiet cores (`bench/members.py`) | 3,100 to 3,500 a second over 100 bundles, in six runs. **The target of 5,000 is missed.** We guessed that a cap of 9 GB held it back, but 24 GB gave the same |
 | indexing | 3,600 to 5,700 members a second |
 | the leader's anonymous memory, before and after 20 million members | 142 MB and 138 MB. 100 million were not tried |
 | one `ls` among 20 million members | 2.2 s |
