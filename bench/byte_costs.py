@@ -18,7 +18,7 @@ from io import FileIO
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from zlib_ng import zlib_ng
 
-from carousel import files, streams
+from carousel.common import files, streams
 
 FILE_BYTES, PIECE_BYTES = 512 << 20, 128 << 10
 

@@ -37,8 +37,8 @@ from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input
 from carousel.site import init
 from carousel.storage import node
-from carousel.storage.client import StorageClient
-from carousel.storage.survey import survey_of_bytes
+from carousel.transfer.client import StorageClient
+from carousel.transfer.survey import survey_of_bytes
 from tests.support.sources import Tape
 
 PIECE = random.Random(0).randbytes(4_000_000)

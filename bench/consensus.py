@@ -19,7 +19,7 @@ from carousel.consensus.interface import Checkpoint
 from tests.support import log_faults as faults
 from tests.support.gate_model import Model
 from tests.support.log_farm import farm
-from tests.support.logs import Keeper, lose_entries, started
+from tests.support.logs import Pager, lose_entries, started
 
 HOGS = 30
 SNAPSHOT_ENTRIES = 7_000  # so many that a joining member is sent the database, not the log
@@ -29,7 +29,7 @@ SIZES_BYTES = {1_000: 1_000, 20_000: 500, 200_000: 100, 1_000_000: 30}  # and ho
 async def append(folder: Path, options: argparse.Namespace) -> None:
     """Commit latency: etcd, then the witnesses. The leader shares its process with all of them."""
     async with started(folder, options.coordinators, storage=options.witnesses) as cluster:
-        leader: Keeper = await cluster.leader()
+        leader: Pager = await cluster.leader()
         for size_bytes, count in SIZES_BYTES.items():
             times_ms = []
             for _ in range(count):

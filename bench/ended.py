@@ -30,7 +30,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.durations import Durations
 from carousel.core.engine import Engine
 from carousel.core.interface import Settings
-from carousel.core.outputs import needs
+from carousel.core.outputs.replicas import needs
 from carousel.core.scheduler import Scheduler
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.status import CampaignQuery

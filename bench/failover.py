@@ -18,12 +18,12 @@ from contextlib import ExitStack
 from datetime import datetime
 from pathlib import Path
 
-from carousel import eventlog
 from carousel.client import Client
+from carousel.common import eventlog
 from carousel.config import LibraryConfig, WorkerConfig
 from carousel.site import init
 from carousel.site.local import LocalCluster
-from carousel.tape.ingest import ingest
+from carousel.tape.simulator.ingest import ingest
 from carousel.worker.proc import children_of
 
 FILES_PER_RUN = 400

@@ -20,6 +20,10 @@ from carousel.config import Site
 from carousel.site.local import CAROUSEL, LocalCluster
 
 
+def carousel(folder, *words):
+    subprocess.run([*CAROUSEL, *words], cwd=folder, check=True, stdout=subprocess.DEVNULL)
+
+
 @contextmanager
 def timed(what, options):
     def cpu_s():
@@ -42,9 +46,9 @@ def get(folder, client, options):
     shutil.rmtree(folder / "copy")
     for what in ("get", "get again"):
         with timed(what, options):
-            words = [*CAROUSEL, "get", "/", "--to", "got", "-c", "ann"]
-            subprocess.run(words, cwd=folder, check=True, stdout=subprocess.DEVNULL)
-    subprocess.run(["diff", "-r", "raw", "got/raw"], cwd=folder, check=True)
+            carousel(folder, "get", "/", "--to", "got", "-c", "ann")
+    got = "got" if options.mounted else "got/raw"
+    subprocess.run(["diff", "-r", "-x", ".carousel-*", "raw", got], cwd=folder, check=True)
 
 
 def leases(folder, client, options):
@@ -64,7 +68,8 @@ def fetch(folder, client, options):
     client.wait(["copies"])
     with timed("fetch", options):
         client.fetch("copies", folder / "fetched", "{input_dir}/{input_name}")
-    subprocess.run(["diff", "-r", "raw", "fetched/raw"], cwd=folder, check=True)
+    fetched = "fetched" if options.mounted else "fetched/raw"
+    subprocess.run(["diff", "-r", "raw", fetched], cwd=folder, check=True)
 
 
 def main():
@@ -75,32 +80,25 @@ def main():
     parser.add_argument("--buffers", type=float, default=4, help="the files' size over the cap")
     parser.add_argument("--at-most", type=int, default=256, help="leases at a time")
     parser.add_argument("--under", default="/dev/shm")
+    parser.add_argument("--mounted", action="store_true", help="a plain folder stands in for tape")
+    parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.under) as name:
-        folder, draw = Path(name), random.Random(1)
+        folder, draw = Path(name), random.Random(options.seed)
         for number in range(options.files):
             (path := folder / f"raw/{number // 1000}/{number}").parent.mkdir(0o777, True, True)
             piece = draw.randbytes(min(options.size, 2**20 - 1))
             path.write_bytes((piece * -(-options.size // len(piece)))[: options.size])
         cap = f"{int(options.files * options.size / options.buffers)}B"
-        words = [
-            "init",
-            "--cap",
-            cap,
-            "--port",
-            "0",
-            "--tls",
-            "--slots",
-            "8",
-            "--time-scale",
-            "1e6",
-        ]
-        for its in (words, ["library", "ingest", "raw", "--inventory", "raw.csv"]):
-            subprocess.run([*CAROUSEL, *its], cwd=folder, check=True, stdout=subprocess.DEVNULL)
+        tape = ["--archive", "raw"] if options.mounted else ["--time-scale", "1e6"]
+        carousel(folder, "init", "--cap", cap, "--port", "0", "--tls", "--slots", "8", *tape)
+        if not options.mounted:
+            carousel(folder, "library", "ingest", "raw", "--inventory", "raw.csv")
         with LocalCluster(site := Site(folder / "cluster")) as local, Client(site) as client:
             local.start()
             local.wait_ready()
-            client.add_inventory(folder / "raw.csv")
+            listing = ["scan", "raw"] if options.mounted else ["add", "raw.csv"]
+            carousel(folder, "inventory", *listing)
             client.issue_token("ann", "owner", folder / "ann")
             for way in options.ways:
                 globals()[way](folder, client, options)

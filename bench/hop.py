@@ -16,10 +16,10 @@ import time
 from io import FileIO
 from pathlib import Path
 
-from carousel import files, streams
+from carousel.common import files, streams
 from carousel.net import loopback
 from carousel.net.line import Line, Tls
-from carousel.tape.server import _new_identity
+from carousel.tape.simulator.server import _new_identity
 
 FILE_BYTES = 256 << 20  # more than the processor's caches hold
 

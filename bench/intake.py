@@ -24,7 +24,7 @@ import uvloop
 
 sys.path.insert(0, str(Path(__file__).parent.parent))
 from bench.bytes import usage
-from carousel import files
+from carousel.common import files
 from carousel.net import http, wire
 from carousel.net.hub import LINK_ROLES, Hub
 from carousel.protocol import storage as s

@@ -18,12 +18,12 @@ from types import SimpleNamespace
 
 import numpy as np
 
-from carousel import eventlog
 from carousel.client import Client
+from carousel.common import eventlog
 from carousel.config import LibraryConfig, WorkerConfig
 from carousel.site import init
 from carousel.site.local import LocalCluster
-from carousel.tape.ingest import ingest
+from carousel.tape.simulator.ingest import ingest
 
 CAMPAIGN = 'name = "gzip"\ninputs.datasets = ["raw"]\n'
 AS_COMMAND = 'command = ["gzip", "-c", "{input}", ">", "{input_name}.gz"]'

@@ -27,13 +27,13 @@ sys.path.append(str(Path(__file__).parent.parent))
 from bench.fleet import setup, standin
 from bench.fleet.folder import CLUSTER, INVENTORY
 from carousel.client import Client
+from carousel.common.eventlog import EventLog
 from carousel.config import Site
 from carousel.errors import Unavailable
-from carousel.eventlog import EventLog
 from carousel.inputs import selection
 from carousel.net import process
 from carousel.protocol.commands import CampaignSpec
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 from carousel.worker.node import Offer, Worker
 
 SPAWN = multiprocessing.get_context("spawn")

@@ -140,7 +140,7 @@ def lumpy(s: Site) -> None:
     s.campaign("some", s.datasets(0.5), 300, spread=1.0)
 
 
-def cramped(s: Site) -> None:
+def short_of_room(s: Site) -> None:
     """The buffer sets the pace: tasks hold their inputs for longer than it takes to fill it."""
     s.archive(file_gb=20, cartridges=300, drives=8, buffer_share=0.002)
     s.pool("farm", 40)
@@ -180,7 +180,7 @@ def newcomer(s: Site) -> None:
 
 SHAPES: dict[str, Callable[[Site], None]] = {
     shape.__name__: shape
-    for shape in (lab, giant, crowd, wide, chain, pairs, lumpy, cramped, stormy, newcomer)
+    for shape in (lab, giant, crowd, wide, chain, pairs, lumpy, short_of_room, stormy, newcomer)
 }
 
 

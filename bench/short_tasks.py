@@ -38,7 +38,7 @@ from carousel.client import Client
 from carousel.config import LibraryConfig
 from carousel.protocol.commands import Limit
 
-SHELF = Path("cluster", LibraryConfig().path)
+COLD_STORE = Path("cluster", LibraryConfig().path)
 FUNCTION = 'function = "job:{}"\nsend = ["job.py"]'
 PAYLOADS = {
     "command": f"command = {json.dumps(realjob.PAYLOAD)}",
@@ -67,7 +67,7 @@ def uneven(task):  # one task in 500 is slow, and one first attempt in 500 crash
 """
 PARTS = {
     "worker": "worker",
-    "worker's child's child": "shepherds",
+    "worker's child's child": "runners",
     "worker's child's child's reaped": "payloads",
     "worker's child's child's child": "payloads",
     "storage": "node loops",
@@ -115,7 +115,7 @@ def check(folder: Path, name: str, inputs: list[str], files: dict[str, tuple]) -
     with open(folder / f"{name}.csv") as manifest:
         rows = csv.DictReader(manifest)
         sums = [(Path(json.loads(row["inputs"])[0]).name, row["sha256"]) for row in rows]
-    if sorted(sums) != [(file, files[file][1]) for file in inputs]:
+    if sorted(sums) != sorted((file, files[file][1]) for file in inputs):
         sys.exit(f"wrong outputs in {name}")
 
 
@@ -212,6 +212,7 @@ def write_tapes(tapes: Path, options: argparse.Namespace) -> dict[str, list]:
         (tapes / "calibrations").mkdir(parents=True)
         mean_bytes, draw = options.file_mb * 1e6, random.Random(options.seed)
         files = realjob.write_files(tapes / "raw", options.files * mean_bytes, mean_bytes, draw)
+        realjob.add_names(tapes / "raw", files, options.times)
         for name in "abc":
             (tapes / "calibrations" / name).write_bytes(draw.randbytes(int(mean_bytes / 2)))
         carousel(tapes, "init", "--drives", 24)
@@ -230,7 +231,9 @@ def run(folder: Path, options: argparse.Namespace) -> None:
     carousel(folder, "init", *site, "--drives", 24, "--time-scale", 1000, "--port", 0)
     if options.open_data:
         realjob.open_data_channel(folder)
-    shutil.copytree(tapes / SHELF, folder / SHELF, copy_function=os.link, dirs_exist_ok=True)
+    shutil.copytree(
+        tapes / COLD_STORE, folder / COLD_STORE, copy_function=os.link, dirs_exist_ok=True
+    )
     carousel(folder, "up")
     for dataset in ("raw", "calibrations"):
         carousel(folder, "inventory", "add", tapes / f"cluster/{dataset}.csv")
@@ -248,6 +251,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("folder", type=Path, help="made, and removed at the end")
     parser.add_argument("--files", type=int, default=20_000, help="about so many")
+    parser.add_argument("--times", type=int, default=1, help="each file has so many names")
     parser.add_argument("--file-mb", type=float, default=0.5)
     parser.add_argument("--payloads", nargs="+", choices=PAYLOADS, default=["command", "function"])
     parser.add_argument("--storage", type=int, default=6)

@@ -20,7 +20,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.interface import Commit
-from carousel.core.steps.production import Production
+from carousel.core.steps.manager import Production
 from carousel.core.tasks.queues import TaskQueues
 from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.protocol.commands import CampaignSpec, Reading, Redo
@@ -38,7 +38,7 @@ class Steps(Obliging):
         self.production = Production(
             context,
             (None, self.queues),
-            entrance=None,
+            admissions=None,
             cancel=lambda runs: None,
             bars_reads=lambda _: False,
         )

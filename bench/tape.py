@@ -19,7 +19,7 @@ import numpy as np
 import polars as pl
 import uvloop
 
-from carousel import eventlog
+from carousel.common import eventlog
 from carousel.config import LibraryConfig, Listener, Site
 from carousel.net import http, wire
 from carousel.net.hub import LINK_ROLES, Hub
@@ -28,7 +28,8 @@ from carousel.protocol.storage import Delete, MayUnlink, SetShare, Staged, Stora
 from carousel.protocol.tape import Read, Recall, TapeHello, TapeReport
 from carousel.site import init
 from carousel.site.local import CAROUSEL, LocalCluster
-from carousel.tape import journal, synthetic
+from carousel.tape import journal
+from carousel.tape.simulator import synthetic
 
 FILE_BYTES = 2 * 10**9
 CAP_BYTES = 10**12

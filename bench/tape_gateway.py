@@ -22,7 +22,7 @@ from pathlib import Path
 
 import polars as pl
 import uvloop
-from tape import CAP_BYTES, Feeder, feed
+from tape import CAP_BYTES, StepTaskQueue, feed
 
 from carousel.config import RestConfig
 from carousel.net import security
@@ -130,10 +130,10 @@ def measure(folder: Path, args: argparse.Namespace) -> dict:
         size=FILE_BYTES,
         adler32=pl.lit(f"{adler32:08x}"),
     )
-    feeder = Feeder(site, files, args.files)
-    figures = uvloop.run(feed(site, feeder, folder / "journal"))
-    figures["gb_per_s"] = (args.files - feeder.failed) * FILE_BYTES / figures["wall_s"] / 1e9
-    return {"failed": feeder.failed} | {key: round(value, 2) for key, value in figures.items()}
+    step_queue = StepTaskQueue(site, files, args.files)
+    figures = uvloop.run(feed(site, step_queue, folder / "journal"))
+    figures["gb_per_s"] = (args.files - step_queue.failed) * FILE_BYTES / figures["wall_s"] / 1e9
+    return {"failed": step_queue.failed} | {key: round(value, 2) for key, value in figures.items()}
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 """The CPU time of a worker and its command together, for short tasks of several shapes.
 
-Tasks run through the real warden and shepherd, with storage in memory. Run it from a checkout:
+Tasks run through the real supervisor and runner, with storage in memory. Run it from a checkout:
 
 PYTHONPATH=. python bench/task_cpu.py [--tasks 200]
 """

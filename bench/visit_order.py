@@ -15,7 +15,7 @@ from referee import Serpentine
 from carousel.config import LibraryConfig
 from carousel.protocol.read_order import read_order
 from carousel.protocol.travel import ordered_moves_s, read_s, travel_s, visit_s
-from carousel.tape.machine import timing_of
+from carousel.tape.simulator.machine import timing_of
 
 GB, MOST_COMPARED = 10**9, 1_000
 CONFIG = LibraryConfig(drive="LTO-9")

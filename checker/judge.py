@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
-from checker import archive, herd, lineage, payload, times, unattended, yields
+from checker import archive, herd, lineage, payload, sign_ins, times, unattended, yields
 from checker.history import DISK_LOST, FAULTS, RETRIES, SLACK_S, Copy, Fault, History, Span, gaps
 
 REMOVAL_S = 300
@@ -22,7 +22,7 @@ FREE_TASKS = 50
 IN_FLIGHT_S = 1
 # A run that takes this many times its nominal time is a straggler, and may be duplicated.
 STRAGGLER = 2
-# The least part of their time for which drives read, when tape sets the pace.
+# The least part of their time for which drives are busy, when tape sets the pace.
 STREAMING = 0.75
 # With tasks to do, fewer commands than this at a time, for this long, are a crawl. The lab runs 32.
 CRAWL_SLOTS, CRAWL_S = 4, 30
@@ -512,29 +512,34 @@ def delays_only_the_linked(h: History) -> Found:
             yield f"tasks that nothing links to {stalled} crawled from {span[0]} to {span[1]}"
 
 
-def reading(h: History, drives: dict, start: float, end: float) -> float:
-    """The part of this time for which the drives read, going by when each copy was complete."""
-    reads = (
+def busy(h: History, drives: dict, start: float, end: float) -> float:
+    """The part of this time for which the drives changed cartridges or read.
+
+    A read counts by when its copy was complete.
+    """
+    spans = [
         (copy.came - archive.size(copy.file) / drives["bytes_per_s"], copy.came)
         for copy in h.copies
         if start < copy.came < end + CATCH_UP_S
-    )
-    return overlap(reads, start, end) / drives["count"]
+    ]
+    spans += [(row["at"], row["at"] + drives["mount_s"]) for row in h.rows["mount_began"]]
+    spans += [(row["at"] - drives["unmount_s"], row["at"]) for row in h.rows["unmount_ended"]]
+    return overlap(spans, start, end) / drives["count"]
 
 
-def failover_reading(h: History) -> Iterator[tuple[Fault, float]]:
+def busy_at_failovers(h: History) -> Iterator[tuple[Fault, float]]:
     """For each failover with all drives busy, the worse of its first 5 s and the next."""
     for drives in h.rows["drives"]:
         fault = next((f for f in h.faults if f.start >= drives["at"]), None)
         if fault and fault.fault == "coordinator":
             times = itertools.pairwise(fault.start + n * RESUME_S for n in range(3))
-            yield fault, min(reading(h, drives, *span) for span in times)
+            yield fault, min(busy(h, drives, *span) for span in times)
 
 
 def streams(h: History) -> Found:
-    for fault, part in failover_reading(h):
+    for fault, part in busy_at_failovers(h):
         if part < STREAMING:
-            yield f"the drives read for {part:.0%} of the time in {fault}"
+            yield f"the drives were busy for {part:.0%} of the time in {fault}"
 
 
 def sound_share(h: History, campaign: str, slots: int) -> float:
@@ -561,6 +566,7 @@ CHECKS = [
     books, losses_are_told, restores, spares_retries, holds_only_the_unreadable, waits_for_room,
     delays_only_the_linked, outlives_a_rack, streams, herd.herd_returns, times.in_time,
     yields.yields_by_decision, spares_the_sound, *lineage.CHECKS, *unattended.CHECKS,
+    sign_ins.signs_in,
 ]  # fmt: skip
 
 
@@ -589,8 +595,8 @@ def figures(h: History) -> Found:
             yield f"the sound host was busy for {sound_share(h, fault.node, slots):.0%} of the time"
         else:
             yield f"greedy tasks took their pilot to {look['peak_bytes']:,} bytes"
-    if parts := [f"{part:.0%}" for _, part in failover_reading(h)]:
-        yield f"through the failovers, the drives read for {', '.join(parts)} of the time"
+    if parts := [f"{part:.0%}" for _, part in busy_at_failovers(h)]:
+        yield f"through the failovers, the drives were busy for {', '.join(parts)} of the time"
     for fault in h.faults if h.rows["status"] else []:
         epochs = {row["epoch"] for row in h.between("status", fault.start - 1, fault.end + 1)}
         after_s = next((r["at"] for r in rises(h) if r["at"] > fault.end), math.inf) - fault.end

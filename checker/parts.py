@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from subprocess import CalledProcessError
 
-from checker import archive, partial, restored, scenes, services, upgrade, weeks
+from checker import archive, partial, restored, rolling, scenes, services, upgrade, weeks
 from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways, scaled
 from checker.local import LAST_SAMPLE_S, checker, noted, until
 from checker.machines import CLIENTS, POOL, Machine
@@ -512,6 +512,7 @@ PARTS = (
         )
     }
     | {"partial": partial.run, "weeks": weeks.run, "upgrade": upgrade.afterwards}
+    | {"rolling": rolling.run}
     | dict.fromkeys(DIALECTS, gateway)
 )
 STALLING = {
@@ -523,10 +524,11 @@ SITES = {
     "productions": {"store": True},
     "backup": {"store": True},
     "upgrade": {"store": True},
+    "rolling": {"store": True},
     "weeks": {"options": [weeks.RACKS], "store": True},
     "partial": {"options": [partial.CAP], "drive_bytes_per_s": partial.DRIVE_BYTES_PER_S},
-    # 200 kB/s on the wall clock. The reads ordered ahead, an eighth of the room, then last 15 s.
-    "drives": {"options": [f"--cap={scaled(100)}"], "drive_bytes_per_s": 500},
+    # 50 kB/s on the wall clock. A change of cartridge takes 11 s, and so outlasts a failover.
+    "drives": {"options": [f"--cap={scaled(100)}", "--time-scale=10"], "drive_bytes_per_s": 5_000},
     "racks": {"options": ["--racks=a,a,b,c"]},
     "outputs": {"options": ["--output-size=15MB"]},
     "stalls": STALLING,
@@ -543,6 +545,7 @@ EPILOGUES = {
     "upkeep": restore,
     "backup": restore,
     "upgrade": restore,
+    "rolling": restore,
     "weeks": restore,
     "everything": restore,
 }
@@ -571,6 +574,8 @@ def run(lab: Lab, part: str, seed: int, faults: list[str]) -> None:
     schedule, site = PARTS[part], SITES.get(part, {})
     if part in ("partial", "weeks"):
         schedule = functools.partial(schedule, seed=seed, chosen=faults)
+    if part == "rolling":
+        schedule = functools.partial(schedule, seed=seed)
     if part == "upgrade":
         (lab.program,) = faults
     produce = []

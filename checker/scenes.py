@@ -277,20 +277,22 @@ def bad_tape(lab: Lab, how: str, *files: int) -> None:
 
 @by_the_client
 def streaming(lab: Lab) -> None:
-    """Waits until every drive reads, with reads queued and much left to do."""
+    """Waits until half of the drives read and the others change cartridges, with much to do."""
     config = access.config(lab.cluster)["tape"]
     status = lab.client.status()
     if status.tape.bytes_to_read < status.archive_bytes / 2:
         lab.owner.submit(f"sweep{len(status.campaigns)}", singles(range(1, lab.files)), TASK_S)
 
     def busy() -> bool:
-        tape = lab.client.status().tape
-        reading = sum(drive.state == "reading" for drive in tape.drives)
-        return reading == config["drives"] and any(visit.files for visit in tape.queue)
+        states = [drive.state for drive in lab.client.status().tape.drives]
+        are_busy = {"reading", "mounting", "unmounting"}.issuperset(states)
+        return are_busy and 2 * states.count("reading") >= config["drives"]
 
-    until(busy, "every drive to read")
-    rate = config["drive_bytes_per_s"] * config["simulated_time_scale"]
-    lab.recorder.add("drives", count=config["drives"], bytes_per_s=rate)
+    until(busy, "every drive to be busy")
+    scale = config["simulated_time_scale"]
+    times = {key: config[key] / scale for key in ("mount_s", "unmount_s")}
+    rate = config["drive_bytes_per_s"] * scale
+    lab.recorder.add("drives", count=config["drives"], bytes_per_s=rate, **times)
 
 
 @by_the_client

@@ -168,6 +168,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [checking-histories](checking-histories.md) | checking a rehearsal's history by cause, not by clock |
 | [independent-check](independent-check.md) | checking the promises from outside |
 | [independent-check-of-0.4.0](independent-check-of-0.4.0.md) | a second checker, with the features of 0.4.0 mixed under faults |
+| [independent-check-of-0.6.0](independent-check-of-0.6.0.md) | the new features of 0.6.0 under faults, judged from outside |
 | [a-jump-of-the-date](a-jump-of-the-date.md) | early deletes that were the checker's clock; the lab on the merged changes |
 | [faults-on-real-machines](faults-on-real-machines.md) | the same on separate machines |
 | [replaced-tests](replaced-tests.md) | a check of the tests that changed with the bugs' fixes |
@@ -183,6 +184,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | --- | --- |
 | [first-end-to-end](first-end-to-end.md) | the first whole version, which later ones are measured against |
 | [rehearsal-scale](rehearsal-scale.md) | why rehearsals were later than the simulator |
+| [bad-week-on-a-cluster](bad-week-on-a-cluster.md) | a bad week on real processes, with two nodes killed, against its simulation |
 | [helix-in-full](helix-in-full.md) | rehearsing 20 million files on a real cluster |
 | [earlier-figures](earlier-figures.md) | all that the manual of 0.1.0 measured. **Replaced** by [today's figures](../docs/reference/performance.md) |
 | [earlier-changes](earlier-changes.md) | the changes that led up to 0.1.0 |
@@ -199,6 +201,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [last-copies](last-copies.md) | When a last copy may go |
 | [lost-readers](lost-readers.md) | A lost reader excuses only a stage that wrote to nothing else |
 | [older-scripts](older-scripts.md) | The tests that stand for older scripts with no verdict |
+| [scripts-before-0.6.0](scripts-before-0.6.0.md) | The testers' scripts before 0.6.0 |
 | [pages-that-disagreed](pages-that-disagreed.md) | Eighteen places where the manual's pages disagreed |
 | [racks-at-the-gate](racks-at-the-gate.md) | Racks at the start gate, and a generation for every start |
 | [resuming-cut-calls](resuming-cut-calls.md) | The tracer finishes a system call that it has cut short |
@@ -209,6 +212,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [steps-behind](steps-behind.md) | A parent waits for its step's claims |
 | [testing-the-fixes-of-0.4.0](testing-the-fixes-of-0.4.0.md) | Testing 0.4.0 and its fixes: the rate of finds, and what the fixes cost |
 | [the-labs-pause](the-labs-pause.md) | Why the lab's `pause 1` runs out of time |
+| [drives-at-a-failover](drives-at-a-failover.md) | why the lab's drives stood still at a failover, and how far the scheduler orders ahead |
+| [labs-on-a-loaded-machine](labs-on-a-loaded-machine.md) | what four labs showed of the new scheduler and data path |
 | [the-lobby](the-lobby.md) | Sent files wait in a lobby until a campaign names them |
 | [waits-for-storage-nodes](waits-for-storage-nodes.md) | Which waits for storage nodes the promises force |
 | [whom-a-campaign-waits-for](whom-a-campaign-waits-for.md) | Whom a campaign waits for |
@@ -222,6 +227,8 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [xrootd-client](xrootd-client.md) | One client of XRootD's protocol, so that no program of XRootD gets a token |
 | [idle-channels](idle-channels.md) | Idle pilots, and a storage node's descriptors |
 | [cut-outputs](cut-outputs.md) | A failed process is harmless only if every task has it |
+| [skipped-commands](skipped-commands.md) | A breakpoint shows that Bash has skipped a command |
+| [unopened-inputs](unopened-inputs.md) | An input that was never opened does not fail its task |
 | [collect-holds-successors](collect-holds-successors.md) | `collect` holds the successors, and its decision is final |
 | [read-only-inputs](read-only-inputs.md) | Shared inputs as read-only regular files |
 | [editions-of-copies](editions-of-copies.md) | Each staged copy carries the edition of its inventory entry |
@@ -251,6 +258,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [steering-against-the-recall-tests](steering-against-the-recall-tests.md) | What the tests of recall, plans and the buffer found in the steering |
 | [blocks](blocks.md) | Whoever blocks a campaign says so |
 | [review-of-tests-with-the-steering](review-of-tests-with-the-steering.md) | Review of the tests that changed with the steering |
+| [review-of-test-changes-before-0.6](review-of-test-changes-before-0.6.md) | Review of the tests changed between d2cb9270 and 0.6.0 |
 | [second-reading-of-the-data-path](second-reading-of-the-data-path.md) | A second reading of the data path |
 | [sweeps-in-batches](sweeps-in-batches.md) | Sweeps in batches |
 | [operating-at-night](operating-at-night.md) | Alarms, stops and capacity for an operator who has not read the manual |
@@ -261,9 +269,13 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [rolling-upgrade](rolling-upgrade.md) | Upgrading without a stop |
 | [members-of-bundles](members-of-bundles.md) | Naming a file inside a tar or zip, without growing the catalog |
 | [manual-in-six-parts](manual-in-six-parts.md) | The manual in six parts |
+| [names-by-job](names-by-job.md) | The renames, with a key from old names to new |
 | [short-steps](short-steps.md) | Short steps |
 | [downloads](downloads.md) | Downloads: the client is its request's only worker |
+| [small-files-and-the-lock](small-files-and-the-lock.md) | `get` and mounted archives waited for the interpreter lock |
+| [figures-of-0.6.0](figures-of-0.6.0.md) | The data path's targets at 0.6.0, and the cause of each miss |
 | [reductions](reductions.md) | Reductions: a chain of ordinary steps |
+| [trial-of-files-and-bundles](trial-of-files-and-bundles.md) | A new tester's trial of files, bundles, folders and reductions |
 | [redo-through-deaths](redo-through-deaths.md) | A redo, through a death at each write |
 | [going-back-for-missed-files](going-back-for-missed-files.md) | A sweep goes back for the files that a lost node missed |
 | [room-beside-the-sick](room-beside-the-sick.md) | Mending the room rules where the old tests had been weakened |
@@ -273,3 +285,4 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [steering-mounts](steering-mounts.md) | Where the steering lost to 0.5.0, and why |
 | [steering-under-mount-rules](steering-under-mount-rules.md) | The steering under a site's mount rules |
 | [folders](folders.md) | A folder as one input |
+| [the-table-of-the-scheduler](the-table-of-the-scheduler.md) | The scheduler against all its targets |

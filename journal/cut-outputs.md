@@ -154,7 +154,7 @@ Each proof is a pair of tasks, one faulty and one sound, that give a worker the 
 2. **An error after which no process fails.** A sourced `echo "rate $((n / seconds))" >&2` divides by zero in a quick task, whose output is whole. A sourced `echo $((08)) > out` loses a line.
    Bash drops one command in both, before that has made any call which could show what it was for. A builtin that fails under a sourced `set +e` is alike.
    [What was tried](bugs/sourced-file-goes-on-after-error.md) in Bash itself gave other wrong results.
-   This proof claimed too much. Bash names an error of arithmetic in the log, so both twins can be refused, as they are in a script's own lines. They now are. The limit stands where that message is hidden.
+   This proof claimed too much. [A breakpoint](skipped-commands.md) shows that Bash skips a command, so both twins can be refused, as they are in a script's own lines. They now are. The limit stands for a builtin.
 3. **A program that gets an error, ignores it and exits with 0.** Only a stop at each system call would show the error. A probe for an optional file makes the same call, and gets the same error.
 4. **A filter with other work.** `sed 'w all' | head` cuts `all`, which matters only if `all` is a result and no scratch copy. [Watching its files](lost-readers.md) failed sound scripts, and still let three cut ones commit.
 

@@ -58,3 +58,12 @@ What stands in the way:
 - **Files of 0.5 MB** are the worst gap: a sixth of `cp`. The fetching threads spent four tenths of their time waiting for a stream's first reply, yet batches gained little. The cause was not found.
 - **One `commit` at a time** stays at 50 a second, since the leader leaves 20 ms between appends. That was the whole of the leases' limit, and not their disk or the storage nodes.
 - With a folder as tape, the tape service spends 1 ms of its one core on each small file, and `get` makes 1,000 a second.
+
+## A test that counted the machine's load
+
+`test_shuffled_names_are_read_once_each_and_several_to_a_mount` failed now and then, with 43 to 85 mounts against a limit of 48. The code from before the native fetches did the same.
+Its library ran 5,000 times too fast, so a mount took 18 ms, and the client freed room more slowly than that on a busy machine. The drives then moved on.
+At 500 times, four runs at a load of 80 took 11 to 13 mounts. The limit is unchanged.
+
+The slower library then showed a real bug, which the native fetches had brought. A program that ended while a file was on its way hung for ever.
+`weakref.finalize` also runs at exit, and it closed the pipe of the transfers' outcomes before the exit handler that cancels the request. Those finalizers no longer run at exit.

@@ -1194,3 +1194,325 @@ answers at once. One run each, side by side on an 8-core VM. The leader's lease 
 ### A coordinator's memory
 
 12 GB for Helix in full: 2.5 for itself and etcd, 3 for names and task lists, and 6 for the largest bulk job. The names have since moved to [the index](../docs/reference/performance.md#a-large-inventory).
+
+## The manual before 0.6.0
+
+These sections stood in the manual until it was shortened for 0.6.0. A section that names no release has figures of 0.4.0. *The large VM* is a 32-core AMD EPYC with 125 GB.
+
+### Commits, before 0.6.0
+
+`bench/coordinators.py` runs three real coordinators, with etcd, three witnesses, fsync and tokens,
+on loopback. Load generators play the workers, 12 storage nodes and the tape service, and move no
+bytes. A commit's *wait* runs from the end of its task until its worker hears the verdict, so it
+includes the time for which a worker holds a report back. Afterwards every acknowledged commit is
+looked up in the manifest. The target is 20,000 commits a second, with a p99 wait under 250 ms.
+
+```sh
+python bench/coordinators.py --warm-up 12 --seconds 12 --rate 20500 --processes 8 --tls --files 1200000
+```
+
+Three runs of each release in turn, on a quiet 32-core AMD EPYC VM, with 1,000 workers and 200,000 slots. No commit was wrong.
+
+| release | commits a second | median wait, ms | p99 wait, ms | longest gap, ms | leader's cores |
+| --- | --- | --- | --- | --- | --- |
+| 0.3.0 | 20,814 | 182 | **424** | 189 | 0.89 |
+| | 20,474 | 145 | **483** | 214 | 0.85 |
+| | 20,337 | 168 | **427** | 173 | 0.87 |
+| 0.4.0 | **19,821** | 239 | **556** | 196 | 0.99 |
+| | 20,985 | 330 | **680** | 215 | 0.98 |
+| | 20,820 | 212 | **458** | 175 | 0.97 |
+
+**In 0.4.0 the leader has no slack at this rate.** It takes 13% more CPU than in 0.3.0 ([where it goes](cost-of-a-commit.md)).
+A rate above the 20,500 offered is a backlog being worked off.
+
+`bench/leader_cost.py` times only the leader's own work, with no sockets or log, in a run that repeats exactly. Use it to judge a change to the path of a task.
+On a quiet 32-core EPYC VM, a commit now costs **34 to 41 µs**, against 29 to 33 in 0.5.0 ([why](sweeps-in-batches.md#at-20000-commits-a-second)). The benchmark above was not run again, and the leader probably misses its target.
+
+An earlier run had `--failover --files 2000000`. Commits resumed 2.2 s after the leader was killed, and passed the earlier
+rate within 6 s. From 8 to 18 s they ran at 85% to 99% of it, since slots had stood idle.
+
+#### Many staged files, before 0.6.0
+
+`python bench/staged.py leader --staged 10000000 --tls --all` has three real coordinators, and plays 12 storage nodes and 200 workers that offer 2,000 results a second.
+It ran once, on eight cores of a 32-core EPYC VM, with tasks of one input. None of its 307,537 commits was wrong.
+
+| with 10 million staged files | longest gap in commits, s | |
+| --- | --- | --- |
+| the leader is killed | 0.6 | One change of leader. Its first own attempt commits after 2.1 s |
+| a storage node is lost; it returns | 0.2; 0.2 | |
+| a campaign over all files is submitted | 0.7 | |
+| two such campaigns are cancelled | 0.9 | 6.4 million files are deleted in 58 s |
+
+#### A herd of pilots, before 0.6.0
+
+```sh
+python bench/herd.py pause-leader kill-leader pause-follower kill-follower --seconds 20 --warm-up 3
+```
+
+It plays 20,000 pilots of ten slots on TLS, each living an hour, with 2,000 commits a second. It takes away one coordinator's machine at a time, with
+its etcd member and its relays, for 20 s. A killed machine closes its connections, and a paused one does not. The targets are a commit and a `status`
+within 5 s, all pilots back within 30 s, and no attempt repeated.
+
+It ran once, on a quiet 32-core EPYC VM, and met every target. No attempt was repeated, and none of 371,001 commits was wrong. Each loss of the leader took one election.
+
+| the machine of | its sockets | longest gap in commits, s | slowest `status`, s | half are back, s | all are back, s |
+| --- | --- | --- | --- | --- | --- |
+| the leader, paused | 7,600 | within the target; the figure was not kept | 2.8 | 6.6 | 12.3 |
+| the leader, killed | 10,700 | 0.6 | 0.7 | 5.1 | 9.2 |
+| a follower, paused | 5,600 | 0.3 | 0.5 | 7.8 | 11.5 |
+| a follower, killed | 3,200 | 0.3 | 0.6 | 2.4 | 4.3 |
+
+During a fault the leader uses 0.7 to 0.8 of a core, and all relays together 2.4 to 4.2. The pilots are played by 16 processes. They move no bytes, and the network is loopback.
+
+### Real bytes, before 0.6.0
+
+`python bench/realjob.py /dev/shm/job --tls --gb G --file-mb M` runs the whole job on the large VM: 24
+drives faster than any machine, six storage nodes, a worker with 32 slots, and three campaigns that
+read each byte 1.45 times. Checksums, fsync, two copies and the cap are on, and every output is
+checked.
+
+**Files of 200 MB** (`--gb 48`), with 0.5.0 and `86c5b3e5` in turns on one 32-core AMD EPYC VM without AVX-512, a fresh seed for each round, after its memory was touched.
+A run took 7 to 21 s, which includes about 1 s for the start and end of two commands. The host was overloaded during 0.5.0's first run, and less so during its second and the peer's. CPU-seconds a GB are in brackets.
+
+| GB/s | first round | second | third | target |
+| --- | --- | --- | --- | --- |
+| with TLS | **4.51** (5.7) | **4.63** (5.6) | **5.04** (5.3) | 6 |
+| with `--open-data` | **6.12** (3.8) | | **6.78** (3.4) | 8 |
+| 0.5.0 | 2.25 (7.9) | 3.72 (6.7) | 4.19 (6.3) | |
+| nginx with curl | | 1.98 (13.1) | | half of ours |
+
+In the quietest round the gain over 0.5.0 was 1.20 times with TLS, and 1.62 with the open channel. On a quiet host the peer has made 2.2 to 2.45.
+
+The other sizes are 0.4.0's, at `e5ba5954`. Each round ran all rows in turn, with a fresh seed, on a fresh 32-core AMD EPYC VM without AVX-512, whose memory was touched beforehand.
+A run took 10 to 20 s. The second round's host was overloaded at times. CPU-seconds a GB are in brackets.
+
+| | | `--gb` | first round | second | third | target |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 MB, GB/s | this release | 32 | **3.07** (8.9) | **3.10** (8.5) | **2.94** (9.1) | 5 |
+| | 0.3.0 | 11 | 1.14 (13.2) | 0.88 (16.5) | 1.06 (14.0) | |
+| | nginx with curl | 24 | 1.53 (18.8) | 1.44 (19.8) | 1.42 (20.2) | |
+| | times that peer's rate | | 2.0 | 2.1 | 2.1 | 2 |
+| 0.5 MB, files a second | this release | 6 | **1,199** (45) | **1,084** (47) | **984** (51) | 2,000 |
+| | with `--function` | 6 | **1,184** (33) | **938** (38) | **1,172** (34) | 6,000 |
+| | 0.3.0 | 1.2 | 256 (104) | 178 (145) | 242 (113) | |
+| | TaskVine 7.16 | 2 | 314 (24) | 348 (22) | 319 (25) | |
+| | times that peer's rate, with commands | | 3.8 | 3.1 | 3.1 | 2 |
+
+`bench/peers.py` runs the peers. nginx and curl stage, fetch, sum, fsync and store twice, as the cluster does. TaskVine moves the bytes over TLS, but has no tape, checksums, fsyncs or second copies.
+
+| one run each, in the second round | GB/s | target |
+| --- | --- | --- |
+| `--gb 50 --file-mb 200 --in-place`, in 9 s | **5.34** (4.4) | 10 |
+| `--gb 28 --file-mb 2000`, whose 14 files are too few for 32 cores | **2.49 (6.2)** | 7 (4) |
+| the same on nginx with curl, in 46 s | 0.64 (9.5) | |
+
+With large files the machine is the limit: the cipher, copies and checksums allow it 5.5 to 6.0 GB/s with TLS. The journal accounts for the time of [large files](memory-passes.md) and of [small ones](small-files.md).
+On 204 small machines with their buffers in memory, the whole job held 6.93 GB/s for five minutes, with files of 250 MB and with the leader and a storage node killed. The 24 drives' limit was 7.00 GB/s.
+With 26 drives the job held 7.49 GB/s. With files of 2 GB it reached only 5.6 to 6.3 GB/s. Each figure is from one run, and [the journal](where-the-time-goes.md#the-third-table) has the method.
+
+### Fetching and delivery, before 0.6.0
+
+`python bench/outputs.py /dev/shm/out --tls ...` with 0.4.0, on the third round's VM, with three storage nodes, in
+memory. One run each, with every file checked. A fetch includes the command's start.
+
+| GB/s | `outputs --fetch` | delivery, read back |
+| --- | --- | --- |
+| `--gb 3 --file-mb 250`, to a folder | 2.04 | 4.37 |
+| `--gb 3 --file-mb 3000`: one output alone, to a folder | **0.92** | 1.39 |
+
+The target is 1 GB/s. One core checks an output's SHA-256, at 1.35 GB/s there. A fetch takes 16
+outputs at once, and each node delivers four large ones at once.
+
+### Tape, before 0.6.0
+
+The tape side of 0.4.0 alone, with real storage nodes and TLS, on that VM and in memory (`TMPDIR=/dev/shm`). Each figure is one
+run of only 1 to 3 s.
+
+| what | figure | `python bench/...` |
+| --- | --- | --- |
+| From a site, 500 MB files | 10.4 GB/s; the gateway takes 0.13 cores and 93 MB | `tape_gateway.py --tls --files 64` |
+| From the library, 200 MB files | 10.0 GB/s, in 103 MB | `tape.py --tls --nodes 6 --cartridges 24 --files 3 --time-scale 100000 --size-scale 10` |
+| From the library, 0.5 MB files | 4,350 a second | `tape.py --tls --nodes 6 --cartridges 24 --files 150 --time-scale 1000000 --size-scale 4000` |
+
+#### Serpentine tape, before 0.6.0
+
+These times are calculated from [CTA's costs](../docs/operating/tape.md#serpentine-tape), and no drive was measured. The first table is for one visit to an LTO-9 cartridge, with its mount
+(`python bench/visit_order.py --seed 101 --lkh`). Other orders are given as multiples of the leader's. LKH is a near-exact solver, and no order can beat the referee's bound.
+
+| scattered files | the leader's order | by position | nearest first | LKH | bound | CPU time |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10 of 2 GB | 539 s | 1.45 | 1.09 | 1.000 | 0.965 | 1 ms |
+| 50 of 2 GB | 1,227 s | 2.26 | 1.14 | 1.000 | 0.982 | 2 ms |
+| 200 of 2 GB | 3,741 s | 2.57 | 1.11 | 0.999 | 0.987 | 5 ms |
+| 1,000 of 2 GB | 15,000 s | 1.91 | 1.10 | 0.992 | 0.989 | 14 ms |
+| 3,000 of 2 GB | 33,253 s | 1.21 | | | 0.994 | 37 ms |
+| 10 of 100 MB | 511 s | 1.39 | 1.04 | 1.000 | 0.949 | 1 ms |
+| 200 of 100 MB | 2,901 s | 3.10 | 1.06 | 0.993 | 0.972 | 13 ms |
+| 1,000 of 100 MB | 10,767 s | 2.46 | 1.09 | 0.992 | 0.983 | 32 ms |
+| 100,000 of 100 MB | 50,194 s | 1.00 | | | 1.000 | 50 ms |
+| 50 of 20 GB | 3,553 s | 1.37 | 1.06 | 1.000 | 0.992 | 1 ms |
+| 200 of 2 GB, in runs of ten | 1,658 s | 1.29 | 1.68 | 1.000 | 0.988 | 1 ms |
+
+`workloads.py sparse --cartridges 300` with `wraps = 112` ends in 10.2 to 10.4 hours, against 19.7 in release 0.5.0 and a bound of 8.8.
+[The journal](serpentine-rules.md) has the bad weeks and the crowds of requests on serpentine tape, and under a site's mount rules.
+
+#### Unknown positions, before 0.6.0
+
+`python bench/unknown_positions.py --cartridges 300 --files 30000` rehearses a workload at a site with CTA's [mount rules](../docs/operating/tape.md#sites-with-mount-rules) and other users, with its positions and [without](../docs/operating/inventory.md#unknown-positions).
+The cluster then knows when each file was taken, as after a scan, or only its name. The benchmark derives those times from the workload's order of taking.
+The target is 85% of the rate with positions. It ran once, on four cores of a 32-core EPYC VM.
+
+| | with positions | with times | with names only |
+| --- | --- | --- | --- |
+| Days | 3.63 | 3.90 (93%) | 4.20 (86%) |
+| GB read in a mount | 6,400 | 660 | 350 |
+
+### Faults, before 0.6.0
+
+```sh
+python -m checker lab DIR partial 371 storage:slow-net@30 leader:slow-net@30 storage:kill,leader:kill@30
+```
+
+This [lab](../checker/README.md) has three coordinators, 12 storage nodes, 48 slots, TLS and default timers. It ran once, on 14 cores of a 32-core EPYC VM, and kept every check over 12,859 commits.
+
+| Fault, for 30 s | No commit, s | No read, s | Pace | `status`, s | `submit`, s | Alarm, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| *target* | *5* | *5* | *85%* | *5* | *10* | *15* |
+| a storage node at 2 Mbit/s | 0.3 | 2.3 | 100% | 0.2 | 0.7 | 9.8 |
+| the leader at 2 Mbit/s | 3.6 | 4.7 | 98% | 3.5 | 0.4 | 7.5 |
+| a storage node and the leader killed | 0.8 | 1.9 | 85% | 0.6 | 5.3 | 6.1 |
+
+*No read* counts only while claimed files are unread and the healthy nodes are under a quarter full. *Pace* is the number of useful commands running, from 15 s on, against the usual for the healthy workers.
+
+The ten faults that this seed draws were played only on six cores, which are [too few for its short tasks](slow-nodes.md#the-pace-that-stayed-low). That run had no gap over 3.1 s, but missed four limits:
+paces of **79%** and **77%**, a `status` of **just over 5 s**, and a `submit` of **14.1 s** beside a slow worker. With 16 cores, [both take under 1 s](stalls-on-starved-cores.md) beside such a worker.
+
+Also on six cores, `everything 1` and `stalls 1` kept every check. `pause 1` [**ran out of time**](../docs/reference/known-issues.md), three times.
+In `pilots 1`, four hosts of five failed a campaign, and its commands filled 92% of the sound host's time. Tasks that took three times their `memory` brought a pilot with a limit of 1 GB to 920 MB.
+
+#### Upkeep, before 0.6.0
+
+`python -m checker lab DIR weeks 41` follows [upkeep.md](../docs/operating/upkeep.md): three coordinators, six storage nodes in three racks, 32 slots, 400 more pilots, TLS and default timers.
+Campaigns, steps, redos and deliveries run throughout. It ran once, on six cores of the large VM, and kept every check.
+
+| | longest time with no commit, s (target 5) |
+| --- | --- |
+| every secret renewed, and three nodes restarted after the overlap | 1.5 |
+| every coordinator moved, and then the leader killed | 1.5 |
+| a rack lost, with the leader, the tape service and two storage nodes | 3.1 |
+
+`lab DIR upgrade 42 OLD_CAROUSEL` upgrades a cluster with redos begun, in a stop of 70 s. Its last run kept every check, and had no commit for 85 s.
+The run before it had none for 102 s, and **broke four checks**: `goes_on`, `delivers`, `frees_outputs` and `restores_productions`. [The causes](independent-check.md) lay in the checker.
+
+### Commands and inputs, before 0.6.0
+
+In 0.4.0 a task costs 2.5 ms beyond its command (p99 4.7), or **2.4** beyond its function (p99 5.0), from one start to the next in one slot, with the fetch and two fsynced copies:
+`TMPDIR=/dev/shm python bench/overhead.py [--function]`, once each, on a quiet 32-core VM. The targets are 5 and 1.5 ms.
+[Tracing](../docs/internals/attempts.md#tracing) costs more for a script, which has more processes: `bench/task_cpu.py` gives [the CPU time of several shapes](cut-outputs.md#cost).
+
+The other figures of this section are 0.4.0's. Each is one run on ten shared cores of the large VM, **under a load of 30 to 85**.
+
+`python -m bench.commands --files N` has three coordinators and one campaign of N open tasks, with nothing committed. Each time includes about 0.4 s of start-up.
+
+| seconds | 1,000 files | 20 million |
+| --- | --- | --- |
+| `status`, `why`, `story`, `failures`, `outputs`, `audit`, `page` | 0.6 to 0.7 | 0.5 to 0.7 |
+| `pause`, `resume`, `amend`, `limit`, `hold`, `drain`, `retry`; `defer` and `abandon` by name | 0.5 to 0.9 | 0.5 to 1.6 |
+| `backup`; `cancel` | 0.5; 0.4 | 1.1; 3.2 |
+| `outputs --fetch`, before the first byte | 0.9 | 5.4 |
+| `submit`; the same again | 1.1; 1.0 | 2.7; 3.2 |
+| `plan`; with `--inventory` | 1.2; 1.4 | 5.6; 42 |
+| `outputs --manifest`, as Parquet; as CSV; `--remainder` | 0.9 to 1.1 | 14; 28; 17 |
+| `inventory add`, from Parquet; the same again | 1.3; 1.1 | 60; 80 |
+
+`python bench/inventory.py 20000000` ran beside that. Its open campaign has a shared input that depends on each task's own. The leader's longest stall was 1.1 s.
+
+| | seconds |
+| --- | --- |
+| `submit` | 101 |
+| `inventory add` of 2,000 files that the campaign lists, while it is still queued | 18 |
+| `inventory list`; with `--uncovered` | 3.7; 4.8 |
+| `inventory correct`; `retire` | 101; 0.1 |
+
+#### A large inventory, before 0.6.0
+
+The site has three coordinators, and one open campaign that claims each of 200 million files. It takes 36 GB of disk and about 32 of memory.
+These figures are from the development of 0.6.0, on the large VM **under a load of 30 to 50**. Each is one run.
+
+```sh
+python bench/bigopen.py DIR --files 200000000   # builds it, in 15 minutes
+python bench/bigopen.py DIR --parts submits faults crowd
+```
+
+| With 200 million files | | Target |
+| --- | --- | --- |
+| `submit` of the open campaign, s | 19 | |
+| `submit` of 100 files from all over the inventory, s: median; slowest of 100 | 0.046; 0.091. An earlier run had 0.039; **0.17** | p99 0.1 |
+| `plan` of 100 files from the command line, s | 1.3 to **1.6** | 1.5 |
+| Failover, s: until a new request commits; until the large campaign has committed 16 more | 4.0; **7.1** | 5 |
+| Restart of all, until a new request commits, s | 22 to 48 | 60 |
+| A coordinator's peak memory, with its children, GB | 13.5 | 24 |
+
+In 0.4.0, an `inventory add` of 2,000 files took **0.44** s against a target of 0.3, and 100,000 ended campaigns added 4 to 13 s to a restart.
+
+#### Many campaigns, before 0.6.0
+
+The run then submits 10,000 requests of 100 files while the drives are lent out, and lets them run on eight slots. [The journal](short-steps.md) says what stands in the way.
+
+| With 10,000 unfinished | | 0.4.0 | Target |
+| --- | --- | --- | --- |
+| From eight threads, with a new client each time: submits a second; p99, s | **110; 0.20** | 90; 0.20 | 200; 0.1 |
+| `status` while they wait for tape, s: median; slowest of 100 | 0.087; 0.17 | 0.065; 0.19 | slowest 0.5 |
+| The same, while their million files are staged | 0.17; 0.37 | 0.34; 2.8 | 0.5 |
+| The same, once all are staged | 0.13; 0.30 | 0.082; 0.49 | 0.5 |
+| Slots busy | 100% | 99 to 100% | all |
+| Failover, s: until `status` answers; until a new request commits | 3.8; **9.2** | 7.7 to commit | 5 |
+| Restart of all, until a new request commits, s | 32 | 65 | 60 |
+| A coordinator's peak memory, GB | 11.1 | 16.8 | 24 |
+
+Ended campaigns go to [the cold store](../docs/internals/formats.md). `python -m bench.ended 100000 200000000` has 100,000 of 100 outputs each in one process, and then a full pass. Times are CPU-seconds.
+
+| with 100,000 ended | |
+| --- | --- |
+| Memory | 0.08 GB |
+| Added to a failover, with the first `status` | 0.07 |
+| Added to a restart, beside the reading of the inventory | 4.8 |
+| Finding which of them read any of 1,000 files | 0.3 |
+| Listing what one of twelve nodes should have, in short turns | 2.0 |
+| Finding what a lost node had, likewise | 6.5 |
+| A new leader's first checkpoint, in a thread | 4.0 |
+| A pass over 200 million files: memory before and after it is paged out; that work, in turns of up to 0.2 | 3.9 GB; 0.009 GB; 17 |
+
+#### Sent files, before 0.6.0
+
+`python -m bench.sent --pilots N --bytes B`, once each, all on four cores of a 32-core EPYC VM: three coordinators with TLS, and a connection for each pilot, with no links or tasks.
+
+| pilots | sent | all have it after | a coordinator's slowest answer meanwhile |
+| --- | --- | --- | --- |
+| 20,000 | 100 kB | 69 s | 171 ms |
+| 1,000 | 19 MB | 37 s | 125 ms |
+
+### Not measured, before 0.6.0
+
+These benchmarks have no figure for this release. [The journal](earlier-figures.md) has their last results.
+
+| what | how |
+| --- | --- |
+| a coordinator's memory and commands, with 20 million files | `python bench/coordinators.py --files 20000000 --slots 20000 --rate 5000 --commands --more 2 --failover --tls` |
+| 1,000 workers on separate machines | [architecture.md](../docs/internals/architecture.md) |
+| the simulator's own time and memory | [simulation.md](../docs/operating/simulation.md#carousel-simulate) |
+| the scheduler with several libraries | `python bench/libraries.py helix scenario`, then `carousel simulate` and the referee |
+| what [yielding](../docs/concepts/scheduling.md#yielding) gains | `python bench/holdups.py hold stalled` |
+| a real cluster against the simulator | [simulation.md](../docs/operating/simulation.md#rehearsals), and `python bench/crowd_rehearsal.py DIR` |
+| the log's writes and failovers | [testing.md](../docs/internals/testing.md#trying-the-log-by-itself) |
+| files of 10 MB and 2 GB, read in place | `python bench/realjob.py DIR --tls --in-place --file-mb M` |
+| what one worker takes in | `python bench/intake.py --file-mb 100 --seconds 4` |
+| drives at their real speed, on separate machines | [`bench/timing`](../bench/timing/README.md) |
+| delivery to S3 | `python bench/outputs.py DIR --tls --gb 3 --file-mb 500 --s3` |
+| a storage node's start with a million files | `python bench/staged.py node --staged 1000000`, which was stopped unfinished after 180 s |
+| what a step costs the leader | `python -m bench.steps --outputs 5000000`, which had printed nothing after 340 s on one core |
+| overloaded storage nodes | `bench/overload.py` |
+| a site with mount rules against the library; a large scan | `bench/site_pace.py`; `bench/scan.py` |
+| other faults, and faults on separate machines | `python -m checker far DIR partial SEED` |
+| storage nodes under tiny tasks | `python bench/bytes.py small` |
+| one process's links to 1,000 nodes | `python bench/link.py --tls` |

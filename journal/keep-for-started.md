@@ -30,9 +30,25 @@ These are two sites on which the model was tuned, run once each in the product's
 
 The model's waits with the choice were 3.3 and 4.3 hours. The difference was not traced.
 
-## A limit
+## After a failover
 
-Which files were read for requests is not recorded. A new leader evicts none of the files that it finds. That is safe, and leaves at most a 16th of the cap, and the requests' files then in use, for the campaigns to work off.
+Which files were read for requests is not recorded, and at first a new leader evicted none of the files that it found. That was thought to leave at most a 16th of the cap.
+The guess was wrong if the choice came late, which is when `why` offers it: the requests' files then fill the buffer, and all of them stayed. A tester saw a request stall so, at a cap of 32 files.
+
+| how a new leader learns the requests' files | verdict |
+| --- | --- |
+| it takes every file for a request's | A production's own files would be read twice, which the referee forbids |
+| a record in the log | It is exact, but every site would pay for it, since the choice may come later. It also changes the stored format. Not built |
+| a bit in the copy's number | Copies of earlier releases have that bit by chance. Not built |
+| **from numbers that the catalog has** | Chosen |
+
+Copies and attempts are numbered from one counter. A copy was ordered while a request claimed its file if the copy's number lies between the request's floor and the attempt that won.
+A thread looks for such copies, but only once some campaign has chosen, and copies have turned up that this leader did not order. That also covers a node that returns.
+
+The search misses a request that was cancelled or suspended, whose floor has risen, and a copy that has moved to another node. Those files stay, which is safe.
+It also counts a file that was ordered for a production while a request claimed it too.
+
+Random scenes at caps of 32 and 60 files, with a late choice, stalled in 5 of the first 15 before the change. After the change, none of 54 did.
 
 ## Tests
 

@@ -33,3 +33,10 @@ Only the third was built. Three rules make it safe beside a second run:
 
 The largest campaign that was registered had four outputs. Memory and the time of a pass grow with the campaign, and nobody has measured how fast.
 With millions of outputs, the manifest needs a cursor of its own. Rucio's daemons were not run, so a replica that a rule still locks was never collected.
+
+## A destination that moves within one RSE
+
+After `amend --destination`, Rucio kept the files' old paths, and `register` said nothing. The files are still there, since a move removes nothing. But an owner who then cleared the old place left Rucio with dead replicas.
+
+The first cure sent `path` with `update_replicas_states`, which Rucio's core accepts. The real server's schema refuses that key, so no client can move a replica.
+Marking the replica `BEING_DELETED` and adding it again would have the reaper remove a file, and must wait for the reaper. So `register` now counts such files on every run, and says that the earlier destination must stay.

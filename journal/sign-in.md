@@ -22,3 +22,14 @@ Nothing is cached. A sign-in costs four requests to the issuer, and rotated or w
 The four tests of forged tokens passed at the first run, while every honest sign-in failed: the issuer wanted a client secret, so all were refused before any token was seen. Each now requires its own cause.
 
 Only `oidc-provider-mock` has been tried, behind a proxy that forges, replays and readdresses its ID tokens. INDIGO IAM and Keycloak have not.
+
+## Under the checker's faults
+
+In the lab part `rolling`, three people sign in again and again, while the leader is struck and the issuer hangs, dies and returns with new keys. Reading the code for that part found two faults.
+
+- `carousel login` gave up at once if the leader changed as the token was pasted. It now waits for 30 s, as other commands do.
+- Each of a sign-in's two requests loaded the system's authorities on the leader's loop. That took about 57 ms, and anyone may send 20 such requests a second. The load now runs in a thread, which leaves about 6 ms on the loop. A cache would have missed a change of the authorities.
+
+With both mended, seed 1 had 142 sign-ins. Each token that was shown worked, all 40 revocations held, and a stranger was never let in, in 338 tries. A sign-in failed only during a fault.
+The check `signs_in` still broke once, by the checker's own slip. After a change of leader the issuer's form rightly comes again, and the checker's browser took that form for the answer. The browser now fills the form in again.
+With that browser, seed 2 had 143 sign-ins, and kept the check.

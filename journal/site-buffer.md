@@ -60,7 +60,7 @@ The books never pass the cap, and all that is not booked can be released. So a r
 The list is sent once a second, or every 50 ms while a read waits for room, with a further 10 µs for each file. *Computed* for 200,000 files: 5.6 MB every 2 to 3 s.
 
 A new read of a file passes through the process that releases it, so the two cannot cross. Only a second tape service could cross them.
-A service therefore recalls and releases only while it hears a leader that calls it on duty. No check can be atomic with the site's command, so a process that freezes in between can still release late. The task then does not commit.
+A service therefore recalls and releases only while it hears a leader that calls it on duty. That check is not atomic with the site's command, and [was not enough](bugs/stage-outlives-its-entry.md). The commands now run under a permit that a standby revokes.
 
 Keeping a spare file had a trap. A file that rots online loses its pin, and with no checksum in the inventory the next pin would take the rotten bytes for the truth. So the list keeps the first sum.
 

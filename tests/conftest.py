@@ -82,7 +82,7 @@ def site(tmp_path: Path) -> Site:
 @pytest.fixture
 def disks(monkeypatch) -> Iterator[Disks]:
     disks = Disks()
-    monkeypatch.setattr("carousel.net.errands.NATIVE", False)  # whose fsyncs are not `os`'s
+    monkeypatch.setattr("carousel.net.transfer_pool.NATIVE", False)  # whose fsyncs are not `os`'s
     for call in ("fsync", "fdatasync"):
         monkeypatch.setattr(os, call, disks.sync)
     yield disks

@@ -14,7 +14,7 @@ from tests.support import reference_pages
 ROOT = Path(__file__).parent.parent
 GUIDES = [ROOT / name / "README.md" for name in ("src", "checker", "tests/trials", "bench/fleet")]
 MANUAL = [*ROOT.glob("docs/**/*.md"), *GUIDES, *ROOT.glob("examples/*/README.md")]
-PAGES = [*ROOT.glob("*.md"), *MANUAL]
+PAGES = [*ROOT.glob("*.md"), *ROOT.glob("changelog/*.md"), *MANUAL]
 JOURNAL = list(ROOT.glob("journal/**/*.md"))
 BASELINE = "84f9ff9"
 

@@ -1,6 +1,6 @@
 """Errors that cross the network."""
 
-import carousel.storage.export  # noqa: F401  (it has an error of its own)
+import carousel.storage.destinations  # noqa: F401  (it has an error of its own)
 from carousel.errors import CarouselError, from_code
 
 

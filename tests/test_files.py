@@ -6,7 +6,7 @@ import os
 
 import pytest
 
-from carousel import files
+from carousel.common import files
 from carousel.errors import BadInput
 
 

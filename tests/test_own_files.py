@@ -2,7 +2,8 @@
 
 import pytest
 
-from carousel import files, own_files
+from carousel import own_files
+from carousel.common import files
 from tests.support.sites import make_site
 
 

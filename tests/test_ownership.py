@@ -11,7 +11,7 @@ from tests.support.source_tree import ROOT, SOURCE, imported, modules, source_of
 CORE = SOURCE / "carousel" / "core"
 # Each imports only from those before it. src/README.md lists them in this order.
 ORDER = [
-    "__init__", "catalog", "durations", "portions", "seats",
+    "__init__", "catalog", "durations", "portions", "sweep_limits",
     "interface", "timers", "peers/presence",
     "peers/node", "context", "plan", "peers", "buffer", "tasks", "recall", "outputs", "steps",
     "campaigns", "people", "parts", "blocks", "forecast", "views", "scheduler", "engine",

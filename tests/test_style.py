@@ -14,11 +14,9 @@ IMPURE = {
 }  # fmt: skip
 # Each imports only from those before it. src/README.md lists them in this order.
 LAYERS = [
-    "errors", "units", "backoff", "files", "waits", "threads", "lane", "pages", "streams",
-    "eventlog", "locality", "protocol", "core", "inputs", "config", "own_files", "net", "web",
-    "consensus", "coordinator", "storage", "tape", "worker", "client", "pilots", "site", "sim",
-    "rehearsal", "demo", "cli",
-    "__main__", "xarray_backend",
+    "errors", "common", "locality", "protocol", "core", "inputs", "config", "own_files", "net",
+    "web", "consensus", "coordinator", "transfer", "storage", "tape", "worker", "client", "pilots",
+    "site", "sim", "rehearsal", "demo", "cli", "__main__", "xarray_backend",
 ]  # fmt: skip
 
 
@@ -62,9 +60,10 @@ def test_no_package_imports_from_a_later_layer():
     assert upwards == []
 
 
-def test_the_coordinator_consensus_simulator_and_checker_have_no_import_cycle():
+def test_the_coordinator_consensus_worker_simulator_and_checker_have_no_import_cycle():
     """Imports under TYPE_CHECKING, and those inside functions, count too."""
-    trees = modules("checker", *(f"src/carousel/{x}" for x in ("coordinator", "consensus", "sim")))
+    parts = "coordinator", "consensus", "worker", "sim"
+    trees = modules("checker", *(f"src/carousel/{part}" for part in parts))
     graph = {path: {*map(source_of, imported(tree))} - {path} for path, tree in trees.items()}
     TopologicalSorter(graph).prepare()
 

@@ -5,9 +5,9 @@ import threading
 
 import pytest
 
-from carousel.net.errands import NATIVE, NATIVE_BYTES
+from carousel.common.threads import Threads
+from carousel.net.transfer_pool import NATIVE, NATIVE_BYTES
 from carousel.protocol.storage import Delete, OutputKey
-from carousel.threads import Threads
 from tests.support.output_bytes import LARGE, SMALL
 from tests.support.sites import PATIENCE_S, make_site, until
 from tests.support.storage import input_of, read_of, rig_of

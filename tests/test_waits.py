@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from carousel.waits import Stopper, first
+from carousel.common.waits import Stopper, first
 
 
 async def stopping(name, events, gate):

@@ -13,10 +13,10 @@ from pathlib import Path
 
 import uvloop
 
+from carousel.common.eventlog import EventLog
 from carousel.config import LibraryConfig
-from carousel.eventlog import EventLog
 from carousel.protocol.tape import Read, Recall, TapeReport
-from carousel.tape.machine import Machine
+from carousel.tape.simulator.machine import Machine
 
 DRIVES, FILE_BYTES, WALL_S = 24, 2 * 10**9, 4
 READ_S = FILE_BYTES / LibraryConfig().drive_bytes_per_s

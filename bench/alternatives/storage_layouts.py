@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from carousel import files
+from carousel.common import files
 from carousel.storage.output_index import Layout, Output, OutputIndex
 
 HELD = 1_000_000  # before the clock starts

@@ -22,7 +22,7 @@ from pathlib import Path
 import uvloop
 from aiohttp import web
 
-from carousel import files, streams
+from carousel.common import files, streams
 from carousel.config import ROLES, Site
 from carousel.net import http
 from carousel.site import init

@@ -23,7 +23,7 @@ from carousel.protocol.api import CampaignDetail
 from carousel.protocol.commands import CampaignSpec
 from carousel.rehearsal import books
 from carousel.rehearsal.history import Account
-from carousel.tape import recipe
+from carousel.tape.simulator import recipe
 
 POLL_S = 0.5
 PATIENCE_S = 90  # for the workers to join, and between commits

@@ -10,7 +10,7 @@ from bench.fleet.folder import CLUSTER, INVENTORY
 from carousel.client import Client
 from carousel.config import LibraryConfig, Site
 from carousel.site import bundle, init
-from carousel.tape import synthetic
+from carousel.tape.simulator import synthetic
 
 BUNDLES = Path("bundles")
 TRUE_BYTES, FILE_BYTES = 2 * 10**9, 500

@@ -10,11 +10,11 @@ import sys
 from functools import partial
 
 from bench.fleet.folder import CLUSTER, JOURNAL
+from carousel.common.eventlog import EventLog
 from carousel.config import Site
-from carousel.eventlog import EventLog
 from carousel.net import process
 from carousel.protocol.worker import Input
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 from carousel.worker.inputs import fetch_each
 from carousel.worker.job import INPUT_PATIENCE_S, Job, Output
 from carousel.worker.node import Offer, Worker

@@ -11,7 +11,7 @@ from collections import Counter, defaultdict
 from datetime import datetime
 
 from bench.fleet.folder import CLUSTER, JOURNAL, WORKERS_LOG, note
-from carousel import eventlog
+from carousel.common import eventlog
 from carousel.net.process import LIFELINE
 
 

@@ -19,7 +19,7 @@ from carousel.config import Site
 from carousel.protocol.commands import Limit
 from carousel.rehearsal import books
 from carousel.rehearsal.history import Account
-from carousel.tape import recipe
+from carousel.tape.simulator import recipe
 
 # Shares of the files that each campaign reads, as in Helix: 1.45 reads of each staged byte.
 CAMPAIGNS = {"reco": 1.0, "calib": 0.3, "skim": 0.15}

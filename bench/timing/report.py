@@ -10,7 +10,7 @@ from polars import col
 
 from bench.fleet.folder import notes
 from bench.timing import tables
-from carousel import eventlog
+from carousel.common import eventlog
 from carousel.tape import journal
 
 HELD_FROM_S = 60  # by when the drive that read the calibrations has its own cartridge

@@ -14,7 +14,7 @@ from bench.timing.meter import meter
 from carousel.client import Client
 from carousel.config import LibraryConfig, Listener
 from carousel.site import init
-from carousel.tape import ingest
+from carousel.tape.simulator import ingest
 
 PLAN = Path("plan.json")
 PID = Path("node.pid")

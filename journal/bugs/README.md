@@ -1151,7 +1151,9 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [checker-sees-rereads-under-load](checker-sees-rereads-under-load.md) | The checker reported second reads that never happened, on a loaded machine |
 | [kept-mapping-sees-next-input](kept-mapping-sees-next-input.md) | A mapping that a function kept showed the next task's input |
 | [site-disk-released-by-many](site-disk-released-by-many.md) | The site's disk: a claimed file was released, and a stub passed for its file |
+| [members-and-copies-outlive-changes](members-and-copies-outlive-changes.md) | Members and local copies outlived changes of the archive |
 | [map-misses-changes](map-misses-changes.md) | `map` missed changes to a sent module |
 | [mention-of-inputs-passes-for-reading](mention-of-inputs-passes-for-reading.md) | A mention of the other inputs passed for reading them |
 | [usual-list-learns-from-cut-inputs](usual-list-learns-from-cut-inputs.md) | The usual list was learned from cut inputs |
+| [stage-outlives-its-entry](stage-outlives-its-entry.md) | The site's disk: a stage took effect after its file had left the list |
 | [second-testers-of-trials-and-keep-for](second-testers-of-trials-and-keep-for.md) | What new testers found in trials, Rucio, `map` and `keep_for` |

@@ -1,6 +1,6 @@
 # A script goes on after an error in arithmetic under `source` or `eval`
 
-**Ended where Bash's message reaches the log.** The rest is [a limit](../cut-outputs.md#what-no-rule-can-decide), which the manual states.
+**Ended** by [a breakpoint in Bash](../skipped-commands.md), which has replaced the fix below. That fix let a bad substitution under `bash FILE` commit a cut output.
 
 **Found** by a model tester. A sourced loop over `$((08))` commits two of its four lines.
 

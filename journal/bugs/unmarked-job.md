@@ -12,7 +12,7 @@ of its own marks foreground commands too, under `set -m`. Counting every child o
 **No rule on statuses can do it.** `a || true` and `a & wait` make the same processes, with the same statuses, in the same order. One fact has to come from the shell.
 An exported function `wait` could report its jobs, but it would change every command's environment, and be lost to `env -i` and containers. It was not built.
 
-**Cure.** A job is what the shell's `$!` names. Bash and zsh export that variable to their modules, so `worker/last_job.py` finds it in the shell's memory, even in a stripped program.
+**Cure.** A job is what the shell's `$!` names. Bash and zsh export that variable to their modules, so `worker/shell_memory.py` finds it in the shell's memory, even in a stripped program.
 It is read only after the shell's last child has failed: at the shell's `CHLD`, which both block until they have set it, or in its next child. For these shells the marks no longer count, unless they start another program first.
 
 One trap is in Bash's source: within a job, `$!` names a `$(...)` from the fork until just after `CHLD` is unblocked. So a shell whose `$!` names the failed child is followed to the next call that it begins with `CHLD` unblocked.

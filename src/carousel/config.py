@@ -13,13 +13,13 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec import Meta
 
-from carousel import files
+from carousel.common import files
+from carousel.common.units import parse_size
 from carousel.errors import BadInput, CarouselError, NotFound, VersionMismatch
 from carousel.protocol.commands import Count, Name, PersonRole, Seconds, Strict
 from carousel.protocol.drive_kinds import DRIVE_KINDS, DriveKind
 from carousel.protocol.location import GRID_URL, place_of
 from carousel.protocol.tape import MAIN, MAX_LIBRARIES, TAPE
-from carousel.units import parse_size
 
 log = logging.getLogger(__name__)
 
@@ -559,7 +559,10 @@ def _load(path: Path) -> Cluster:
         cluster.check()
         return cluster
     except (FileNotFoundError, NotADirectoryError):
-        raise NotFound(f"{path} does not exist: run `carousel init`, or pass --cluster") from None
+        raise NotFound(
+            f"{path} does not exist. Name your cluster's folder with --cluster or "
+            "CAROUSEL_CLUSTER, or make a new cluster with `carousel init`"
+        ) from None
     except msgspec.ValidationError as error:
         from carousel.inputs.document import Document  # slow to import, and only an error needs it
 

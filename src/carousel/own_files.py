@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from itertools import pairwise
 from pathlib import Path
 
-from carousel import files
+from carousel.common import files
 from carousel.config import FILE_NAME, OWN_NAMES
 
 

@@ -8,6 +8,7 @@ import inspect
 import os
 import secrets
 import shutil
+import time
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cache
@@ -22,6 +23,7 @@ from carousel.protocol.paths import render
 
 SCHEME = "carousel://"
 ARCHIVED_AT = 1.0  # the inventory has no times, so its files count as older than any output
+STARTED_AT = time.time()  # a newer local file may be an output that has yet to be stored
 
 
 @dataclass
@@ -102,9 +104,13 @@ class StorageObject(
         pass
 
     def exists(self) -> bool:
-        if self.is_on_tape:
-            return bool(self.archive.isfile(self.name))
-        return os.path.exists(self.query)
+        """Snakemake asks this first, and then trusts any local copy that it finds."""
+        if not self.is_on_tape:
+            return os.path.exists(self.query)
+        is_listed, local = bool(self.archive.isfile(self.name)), self.local_path()
+        if is_listed and local.is_file() and local.stat().st_ctime < STARTED_AT:
+            self.archive.drop_if_outdated(self.name)
+        return is_listed
 
     def mtime(self) -> float:
         return ARCHIVED_AT if self.is_on_tape else os.path.getmtime(self.query)

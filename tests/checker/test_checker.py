@@ -26,6 +26,7 @@ OF_SCENES = {
     "spares_retries",
     "nothing_exits",
     "refuses_clearly",
+    "signs_in",
     "yields_by_decision",
 }
 TWO_DAYS_S = 2 * 86_400

@@ -2,7 +2,7 @@
 
 import pytest
 
-from checker import archive, judge, scenes
+from checker import archive, judge, scenes, sign_ins
 from checker.history import History
 from checker.machines import Machine
 
@@ -51,8 +51,9 @@ def stall():
 
 def failover():
     """One drive reads without a break, from before the fault until long after."""
+    times = {"mount_s": 1.5, "unmount_s": 0.5}
     rows = [
-        {"kind": "drives", "at": 5, "count": 1, "bytes_per_s": BYTES_PER_S},
+        {"kind": "drives", "at": 5, "count": 1, "bytes_per_s": BYTES_PER_S, **times},
         {"kind": "begin", "at": 5, "fault": "coordinator", "node": "c1", "how": "kill"},
     ]
     at, blank = 0, {"kind": "buffer", "node": "s1", "first": False, "went": []}
@@ -60,6 +61,12 @@ def failover():
         at += len(archive.content(file)) / BYTES_PER_S
         rows.append({"at": at, "came": [file], **blank})
     return rows
+
+
+def failover_with_a_mount():
+    rows = failover()
+    drives_that_stop_for(rows, 7, 2)
+    return [*rows, {"kind": "unmount_ended", "at": 7.5}, {"kind": "mount_began", "at": 7.5}]
 
 
 def shown(rows, index):
@@ -156,6 +163,11 @@ def drives_that_wait_for_its_plan(rows):
     drives_that_stop_for(rows, 11, 2)
 
 
+def a_mount_that_waits_for_a_leader(rows):
+    drives_that_stop_for(rows, 7, 2)
+    rows[-1]["at"] += 2
+
+
 CASES = {
     (judge.holds_only_the_unreadable, bad_tape): [
         a_healthy_task_held,
@@ -181,6 +193,7 @@ CASES = {
     (judge.spares_retries, stall): [a_hold_with_a_retry_left, a_bad_release_that_used_up_retries],
     (judge.spares_retries, full_area): [a_retry_charged_for_a_full_area],
     (judge.streams, failover): [drives_that_wait_for_a_leader, drives_that_wait_for_its_plan],
+    (judge.streams, failover_with_a_mount): [a_mount_that_waits_for_a_leader],
 }
 
 
@@ -193,6 +206,29 @@ def test_the_check_passes_a_good_record_and_fails_the_doctored_one(check, record
     assert list(check(History(rows))) == []
     doctor(rows)
     assert any(check(History(rows)))
+
+
+@pytest.mark.parametrize(
+    ("step", "said", "struck", "is_right"),
+    [
+        ("stranger", "no group of yours has a role", None, True),
+        ("stranger", "", None, False),
+        ("stranger", "", "c1", False),
+        ("revoked", "Forbidden: the token is revoked", None, True),
+        ("revoked", "", "c1", False),
+        ("browser", "", None, True),
+        ("browser", "Not signed in: the issuer is down", "c1", True),
+        ("browser", "Not signed in: the issuer is down", None, False),
+        ("browser", "Traceback", "c1", False),
+        ("login", "Unavailable: no answer", "c1", True),
+        ("login", "Unavailable: no answer", "c2", False),
+    ],
+)
+def test_a_sign_in_may_fail_only_in_a_fault_and_no_stranger_gets_in(step, said, struck, is_right):
+    fault = {"kind": "begin", "at": 1, "fault": "coordinator", "node": struck, "how": "kill"}
+    row = {"kind": "sign_in", "asked": 2, "at": 3, "name": "ann", "node": "c1"}
+    rows = [fault] * bool(struck) + [row | {"step": step, "said": said}]
+    assert any(sign_ins.signs_in(History(rows))) != is_right
 
 
 @pytest.mark.parametrize(

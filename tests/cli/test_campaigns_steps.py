@@ -13,7 +13,7 @@ def carousel(tmp_path_factory):
 
 
 @pytest.fixture
-def cramped(tmp_path):
+def short_of_room(tmp_path):
     yield from start(tmp_path, {"a": 30, "b": 30}, "--storage", 2, "--output-size", "1MB")
 
 
@@ -214,8 +214,8 @@ def test_a_step_ends_as_its_parent_does(carousel):
     assert lines(merged(carousel, "rest")) == NAMES
 
 
-def test_a_production_many_times_the_output_area_gets_through_it_and_a_restart(cramped):
-    carousel, client = cramped, cramped.client
+def test_a_production_many_times_the_output_area_gets_through_it_and_a_restart(short_of_room):
+    carousel, client = short_of_room, short_of_room.client
     parent(carousel, "reco", reco("good", 60_000), intermediate=True, discard_unread=True)
     eventually(lambda: "submit the step" in client.campaign("reco").why.message)
     step(carousel, "merge", "reco", files="line.txt", files_per_task=20)
@@ -231,9 +231,9 @@ def test_a_production_many_times_the_output_area_gets_through_it_and_a_restart(c
     assert client.audit().problems == []
 
 
-def test_outputs_that_grow_all_at_once_leave_the_step_its_room(cramped):
+def test_outputs_that_grow_all_at_once_leave_the_step_its_room(short_of_room):
     """The first have a few bytes. Then several tasks end at once, each a fifth of the area."""
-    carousel = cramped
+    carousel = short_of_room
     first = '[ -e "$WOKEN" ] || sleep 2; touch "$WOKEN"'
     pad = f'case $(cat "$1") in a?|a1?) n=1;; *) n=199500; {first};; esac'
     script = f'{pad}; echo "$(cat "$1") good" > "$2/line.txt"; head -c $n /dev/zero > "$2/pad"'

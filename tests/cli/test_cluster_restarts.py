@@ -8,8 +8,8 @@ from contextlib import contextmanager
 import pytest
 from msgspec.structs import replace
 
-from carousel import eventlog
 from carousel.client import Client
+from carousel.common import eventlog
 from carousel.config import Timers
 from carousel.site import init
 from carousel.site.local import CAROUSEL, LocalCluster

@@ -106,6 +106,24 @@ def test_a_person_signs_in_at_a_follower_and_works_through_a_failover(carousel, 
     carousel("limit", "--drives", 1, "-c", "ann", status=FORBIDDEN)
 
 
+@pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")
+def test_login_waits_for_a_failover_that_comes_as_the_token_is_pasted(carousel, issuer):
+    issuer.add("u13", "ivy", "/helix")
+    roles = {it["role"]: it["name"] for it in carousel.json("status")["coordinators"]}
+
+    def ask(link):
+        token = browse(carousel, "u13", link).split()[-1]
+        carousel.local.kill(roles["leader"])
+        return token
+
+    url = carousel.site.url(carousel.site.coordinator(roles["follower"]))
+    try:
+        assert login(url, carousel.folder / "ivy", authority(carousel), ask).name == "ivy"
+    finally:
+        carousel.local.start(roles["leader"])
+        carousel.local.wait_ready()
+
+
 def test_nobody_gets_a_role_by_default(carousel, issuer):
     issuer.add("u2", "bob", "/other")
     assert "no group of bob has a role here" in browse(carousel, "u2")

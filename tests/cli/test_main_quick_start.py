@@ -102,6 +102,14 @@ def test_the_same_from_a_wheel_installed_elsewhere(tmp_path):
     gzip_a_folder(Shell(work, [str(venv / "bin" / "carousel")]), "--coordinators", 1)
 
 
+def test_mistakes_in_setting_up_are_answered_with_a_remedy(tmp_path):
+    carousel = Shell(tmp_path)
+    assert "Name your cluster's folder with --cluster" in carousel("status", status=2)
+    assert "the folder that has your files" in carousel("init", "--archive", "raw", status=2)
+    carousel.init("--coordinators", 1)
+    assert "Start that cluster with `carousel up`" in carousel("init", status=2)
+
+
 def test_a_port_in_use_is_named_and_nothing_is_left_running(tmp_path):
     carousel = Shell(tmp_path)
     carousel("init", "--port", 0, "--coordinators", 1)

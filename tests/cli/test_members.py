@@ -7,6 +7,7 @@ import shutil
 import sqlite3
 import tarfile
 import zipfile
+import zlib
 from contextlib import closing
 
 import pytest
@@ -146,6 +147,73 @@ def test_a_bundle_that_cannot_be_read_by_member_is_named_with_the_cause(carousel
     assert all("damaged" in causes[f"/bad/{name}.tar"] for name in ("cut", "ends", "rotten"))
     members = [it.name for it in carousel.client.ls("/bad/*.tar/*")]
     assert members == ["/bad/names.tar/also", "/bad/names.tar/etc/fine"]
+    carousel("inventory", "retire", *causes, "--yes")  # other tests' patterns lead into them
+
+
+def correct(carousel, name):
+    """Tell the inventory the file's present size and checksum."""
+    data = (carousel.folder / f"raw{name}").read_bytes()
+    table = f"file,size,adler32\n{name},{len(data)},{zlib.adler32(data):08x}\n"
+    (carousel.folder / "correct.csv").write_text(table)
+    carousel("inventory", "correct", "correct.csv", "--yes")
+
+
+@pytest.mark.parametrize("end", ["*.tar/*.txt", "*/u*.txt", "*.txt"])
+def test_a_pattern_does_not_pass_over_a_bundle_that_has_no_index(carousel, end):
+    name = f"unindexed{len(end)}"
+    pattern, to = f"/{name}/{end}", carousel.folder / name
+    add(carousel, f"{name}/a.tar", lambda path: write_tar(path, {"u1.txt": b"1"}))
+    add(carousel, f"{name}/b.tar", lambda path: write_tar(path, {"u2.txt": b"2"}))
+    carousel("inventory", "index", f"/{name}/a.tar")
+    campaign = carousel.campaign(name, COPY, {"members": pattern})
+    for words in (("submit", campaign), ("get", pattern, "--to", to)):
+        assert f"no index, such as '/{name}/b.tar'" in carousel(*words, status=BAD_INPUT)
+    assert carousel.client.get(f"/{name}/a*.tar/*", to).done == 1
+    carousel("submit", campaign, "--skip-unknown")
+    (ended,) = carousel.client.wait([name])
+    assert (ended.committed, ended.skipped) == (1, 1)
+    carousel("inventory", "retire", f"/{name}/b.tar", "--yes")
+    assert carousel.client.get(pattern, to).done == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a suffix shows a bundle")
+def test_a_pattern_does_not_pass_over_an_unindexed_bundle_with_another_suffix(carousel):
+    for name in "ab":
+        add(carousel, f"odd/{name}.pack", lambda path: write_tar(path, {"odd.txt": b"1"}))
+    carousel("inventory", "index", "/odd/a.pack")
+    campaign = carousel.campaign("odd", COPY, {"members": "/odd/*.pack/odd.txt"})
+    assert "no index" in carousel("submit", campaign, status=BAD_INPUT)
+
+
+def test_a_pattern_does_not_pass_over_a_bundle_that_has_gained_a_match(carousel):
+    add(carousel, "g/a.tar", lambda path: write_tar(path, {"g1.txt": b"1"}))
+    add(carousel, "g/b.tar", lambda path: write_tar(path, {"other": b"0"}))
+    carousel("inventory", "index", "/g/*")
+    assert carousel.client.get("/g/*/g*.txt", carousel.folder / "gained").done == 1
+    write_tar(carousel.folder / "raw/g/b.tar", {"g2.txt": bytes(20_000)}, "a")
+    correct(carousel, "/g/b.tar")
+    campaign = carousel.campaign("gained", COPY, {"members": "/g/*/g*.txt"})
+    assert "'/g/b.tar' has changed" in carousel("submit", campaign, status=BAD_INPUT)
+    carousel("inventory", "index", "/g/b.tar")
+
+
+@pytest.mark.parametrize("size", [20_000, 1])  # the latter fits the padding at the end of the tar
+def test_a_redo_does_not_read_a_member_that_its_bundle_has_replaced(carousel, size):
+    """The older version is still in the tar, at its old place, and passes its checksum."""
+    name, bundle = f"replaced{size}", f"/r/{size}.tar"
+    add(carousel, bundle[1:], lambda path: write_tar(path, {"x": b"old"}))
+    carousel("inventory", "index", bundle)
+    carousel("submit", carousel.campaign(name, COPY, {"members": f"{bundle}/x"}, retries=0))
+    carousel("wait", name)
+    write_tar(carousel.folder / f"raw{bundle}", {"x": bytes(size)}, "a")
+    correct(carousel, bundle)
+    carousel("inventory", "index", bundle)
+    carousel("redo", name, "--name", f"{name}-2", "--task", 0, "--yes")
+    carousel("wait", name, status=HELD)
+    assert "the bundle has changed" in carousel("failures", f"{name}-2")
+    carousel("cancel", f"{name}-2", "--yes")
+    carousel("submit", carousel.campaign(f"{name}-new", COPY, {"members": f"{bundle}/x"}))
+    assert results(carousel, f"{name}-new") == {f"{bundle}/x": bytes(size)}
 
 
 def test_a_changed_bundle_never_gives_wrong_bytes(carousel):
@@ -164,6 +232,7 @@ def test_a_changed_bundle_never_gives_wrong_bytes(carousel):
     carousel("inventory", "scan", "raw/c", "--to", "c.csv")
     carousel("inventory", "correct", "c.csv", "--yes")
     assert "has changed since it was indexed" in carousel("ls", "/c/t.tar/", status=BAD_INPUT)
+    carousel("inventory", "index", "/c/t.tar")
 
 
 def test_an_index_of_zstash_gives_the_latest_version_of_each_file(carousel):
@@ -183,6 +252,24 @@ def test_an_index_of_zstash_gives_the_latest_version_of_each_file(carousel):
     carousel("submit", carousel.campaign("zstash", COPY, {"members": "/z/*"}))
     found = {name.split("/", 3)[3]: data for name, data in results(carousel, "zstash").items()}
     assert found == first | second
+
+
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_a_tar_of_zstash_whose_files_have_all_been_updated_has_no_members(carousel, is_retired):
+    folder = f"updated{is_retired}"
+    with closing(sqlite3.connect(carousel.folder / f"{folder}.db")) as database:
+        database.execute("create table files (name, size, mtime, md5, tar, offset)")
+        for tar, data in (("000000.tar", b"old"), ("000001.tar", b"new")):
+            add(carousel, f"{folder}/{tar}", lambda path, data=data: write_tar(path, {"x": data}))
+            row = "x", len(data), 0, hashlib.md5(data).hexdigest(), tar, 0
+            database.execute("insert into files values (?, ?, ?, ?, ?, ?)", row)
+            database.commit()
+            if is_retired and data == b"new":
+                carousel("inventory", "retire", f"/{folder}/000000.tar", "--yes")
+            words = "inventory", "add", "--zstash", f"{folder}.db", "--under", f"/{folder}"
+            assert "1 member of 1 bundle" in carousel(*words)
+    carousel("submit", carousel.campaign(folder, COPY, {"members": f"/{folder}/*.tar/*"}))
+    assert results(carousel, folder) == {f"/{folder}/000001.tar/x": b"new"}
 
 
 @pytest.mark.skipif(not shutil.which("etcd"), reason="needs etcd")

@@ -10,7 +10,7 @@ from carousel.config import Site
 from carousel.errors import Forbidden
 from carousel.protocol import commands as c
 from carousel.protocol.storage import Address, Directory, OutputKey
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 from tests.support.clusters import Shell, write_files
 
 RAW = {"datasets": ["raw"]}

@@ -9,7 +9,7 @@ from carousel.client import AsyncClient
 from carousel.config import Site
 from carousel.consensus.interface import BACKUP_PATH
 from carousel.net import http, security, wire
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 from tests.support.clusters import GZIP, Shell, write_files
 from tests.support.sites import eventually
 

@@ -15,7 +15,7 @@ def carousel(tmp_path_factory):
 
 
 @pytest.fixture
-def cramped(tmp_path):
+def short_of_room(tmp_path):
     yield from start(tmp_path, "--storage", 2, "--output-size", "1MB")
 
 
@@ -121,8 +121,8 @@ def test_a_fetch_that_fails_deletes_nothing(carousel):
     assert words(carousel, "kept") == ["good"] * FILES
 
 
-def test_deleting_outputs_ends_the_stall_of_a_full_output_area(cramped):
-    carousel, client = cramped, cramped.client
+def test_deleting_outputs_ends_the_stall_of_a_full_output_area(short_of_room):
+    carousel, client = short_of_room, short_of_room.client
     bulky = ["head", "-c", "109000", "/dev/zero", ">", "zeros"]
     carousel("submit", carousel.campaign("bulky", bulky, EVERYTHING), "--wait")
     carousel("submit", carousel.campaign("next", bulky, {"files": ["/raw/f00[012]*"]}))

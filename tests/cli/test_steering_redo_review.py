@@ -189,12 +189,12 @@ def test_superseded_outputs_do_not_count_as_delivered(carousel):
             assert row.delivered == row.committed > 0
 
 
-DIES_BEFORE_THE_SEQUEL = """
+DIES_BEFORE_THE_FOLLOW_UP = """
 import os
 from carousel.coordinator import superseding
 superseding._follow_up = lambda *_: os._exit(1)
 """
-PAUSES_BEFORE_THE_SEQUEL = """
+PAUSES_BEFORE_THE_FOLLOW_UP = """
 from carousel.coordinator import superseding
 superseding.LOOK_EVERY_S = 1e6
 """
@@ -205,7 +205,7 @@ def test_the_next_leader_remakes_those_inputs_if_the_caller_has_gone_too(own, mo
     step(own, "merge", "reco", shared=["/a/a0"], **BY_DATASET)
     own("wait", "merge")
     removed(own, "reco")
-    (own.folder / "sitecustomize.py").write_text(DIES_BEFORE_THE_SEQUEL)
+    (own.folder / "sitecustomize.py").write_text(DIES_BEFORE_THE_FOLLOW_UP)
     own.local.stop("c1")
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", str(own.folder), prepend=os.pathsep)
@@ -214,7 +214,7 @@ def test_the_next_leader_remakes_those_inputs_if_the_caller_has_gone_too(own, mo
     with Client(own.site, patience_s=0) as hasty, pytest.raises(Unavailable):
         hasty.command(Redo(campaign="merge.shared", name="again", tasks=["0"]))
     own.local.kill("c1")
-    (own.folder / "sitecustomize.py").write_text(PAUSES_BEFORE_THE_SEQUEL)
+    (own.folder / "sitecustomize.py").write_text(PAUSES_BEFORE_THE_FOLLOW_UP)
     with monkeypatch.context() as patch:
         patch.setenv("PYTHONPATH", str(own.folder), prepend=os.pathsep)
         own.local.start("c1")

@@ -4,6 +4,7 @@ import asyncio
 import errno
 import random
 import subprocess
+import zlib
 from functools import partial
 from pathlib import Path
 from signal import Signals
@@ -23,7 +24,7 @@ from carousel.protocol.storage import Complaints
 from carousel.protocol.worker import Ended, Input, Report, Resources, WorkerHello
 from carousel.site import init
 from carousel.site.local import CAROUSEL
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 from tests.support.batch_systems import until
 from tests.support.clusters import Shell
 
@@ -205,6 +206,67 @@ def test_a_file_that_cannot_be_read_is_named_and_stops_no_other(carousel, tmp_pa
     lost.write_bytes(FILES["/big/199.dat"])
     assert "/big/199.dat could not be recalled" in said and len(tree(tmp_path)) == 9
     assert latest(carousel).state == "cancelled"
+
+
+def test_each_file_that_cannot_be_read_has_its_own_cause(carousel, tmp_path):
+    names = "/big/188.dat", "/big/189.dat"
+    for name in names:
+        (carousel.folder / f"raw{name}").unlink()
+    problems = carousel.ann.get("/big/18*", tmp_path).problems
+    for name in names:
+        (carousel.folder / f"raw{name}").write_bytes(FILES[name])
+    for name, problem in zip(names, sorted(problems), strict=True):
+        assert problem.startswith(f"{name} could not be recalled: {name} cannot be read")
+
+
+@pytest.fixture
+def small(tmp_path):
+    """A cluster of its own, whose one file has no checksum."""
+    shell = Shell(tmp_path)
+    (tmp_path / "raw").mkdir()
+    (tmp_path / "raw/a").write_text("old")
+    shell.init("--archive", "raw", "--coordinators", 1, "--slots", 1)
+    with shell.cluster() as shell.local, Client(shell.site) as shell.operator:
+        shell("inventory", "scan", "raw")
+        yield shell
+
+
+def test_a_correction_raises_no_alarm_for_a_get_and_the_next_get_follows_it(small, tmp_path):
+    small("get", "/a", "--to", "got")
+    (tmp_path / "raw/a").write_text("new")
+    (tmp_path / "same.csv").write_text("file,size\n/a,3\n")
+    assert "give its `adler32`" in small("inventory", "correct", "same.csv", "--yes")
+    (tmp_path / "new.csv").write_text(f"file,size,adler32\n/a,3,{zlib.adler32(b'new'):08x}\n")
+    assert "old content" not in small("inventory", "correct", "new.csv", "--yes")
+    assert not latest(small).outdated and not small.operator.status().alarms
+    small("get", "/a", "--to", "got", "--overwrite")
+    assert (tmp_path / "got/a").read_text() == "new"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row equals its entry")
+def test_a_correction_with_no_checksum_shows_a_rewrite_at_the_same_size(small, tmp_path):
+    small("get", "/a", "--to", "got")
+    (tmp_path / "raw/a").write_text("new")
+    (tmp_path / "same.csv").write_text("file,size\n/a,3\n")
+    small("inventory", "correct", "same.csv", "--yes")
+    small("get", "/a", "--to", "got", "--overwrite")
+    assert (tmp_path / "got/a").read_text() == "new"
+
+
+def test_a_get_asks_again_if_a_restore_forgets_its_request(small, tmp_path):
+    small("backup", "backup.tar")
+    small("limit", "--drives", 0)  # which the restore forgets too
+    process = subprocess.Popen([*CAROUSEL, "get", "/a", "--to", "got"], cwd=tmp_path)
+    until(lambda: any(it.name.startswith("external:") for it in small.operator.status().pools))
+    process.send_signal(Signals.SIGSTOP)
+    try:
+        small.local.stop("c1")
+        small("restore", "backup.tar", "--name", "c1", "--yes")
+        small.local.start("c1")
+        small.local.wait_ready()
+    finally:
+        process.send_signal(Signals.SIGCONT)
+    assert process.wait() == 0 and (tmp_path / "got/a").read_text() == "old"
 
 
 async def test_the_expected_wait_follows_a_client_that_is_slower_than_the_forecast(tmp_path):

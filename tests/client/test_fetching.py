@@ -7,11 +7,11 @@ from pathlib import Path
 import pytest
 from typer.testing import CliRunner
 
-from carousel import streams
 from carousel.cli import main, views
 from carousel.client import fetching
+from carousel.common import streams
 from carousel.errors import BadInput, Unavailable
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 from tests.support import live_fetches
 from tests.support.live_destinations import FILES, RAW, tree
 

@@ -50,7 +50,7 @@ def cluster(tmp_path_factory):
             file.createVariable("day", "i", ["day"])[:] = day
             file.createVariable("tas", "f", ["day", "cell"])[:] = day
     (shell.folder / "raw/gone.txt").write_text("gone")
-    shell.init("--coordinators", 3, "--slots", 1, "--cap", "1MB", "--time-scale", 5_000)
+    shell.init("--coordinators", 3, "--slots", 1, "--cap", "1MB", "--time-scale", 500)
     with shell.cluster() as shell.local, Client(shell.site) as shell.operator:
         listed = shell.json("library", "ingest", "raw", "--cartridge-size", "1MB")["inventory"]
         shell("inventory", "add", listed)
@@ -140,7 +140,7 @@ def test_files_that_are_named_together_are_one_request(carousel, tmp_path):
 
 
 def test_shuffled_names_are_read_once_each_and_several_to_a_mount(carousel):
-    """The buffer holds one of ten cartridges, so any campaign takes about 27 mounts here. In the
+    """The buffer holds one of ten cartridges, and the files take about 12 mounts here. In the
     order of the names, six files in ten would find their cartridge in none of the four drives.
     """
     names = [f"/raw/nc/tas_{day:03d}.nc" for day in random.Random(1).sample(range(DAYS), DAYS)]
@@ -214,3 +214,44 @@ def test_a_snakefile_may_name_and_list_the_archives_files(carousel, tmp_path):
     subprocess.run(snakemake(), cwd=tmp_path, check=True)
     assert (tmp_path / "all.nc").read_bytes() == b"".join(raw(carousel, 110 + n) for n in range(10))
     assert carousel.requests() == [10]
+
+
+def test_snakemake_reads_a_kept_copy_only_while_the_inventory_has_its_bytes(tmp_path):
+    carousel, work = Shell(tmp_path), tmp_path / "work"
+    for folder in (tmp_path / "raw", work):
+        folder.mkdir()
+    for name in "ab":
+        (tmp_path / "raw" / name).write_text("old ")
+    (work / "Snakefile").write_text(
+        'rule both:\n    input: "a", "b"\n    output: "both"\n    shell: "cat {input} > {output}"\n'
+    )
+    words = snakemake("--default-storage-provider", "carousel", "--keep-storage-local-copies")
+    words += ["--storage-carousel-cluster", tmp_path / "cluster", "--forcerun", "both"]
+    carousel.init("--archive", "raw", "--coordinators", 1, "--slots", 1)
+    with carousel.cluster(), Client(carousel.site) as client:
+        carousel("inventory", "scan", "raw")
+        subprocess.run(words, cwd=work, check=True)
+        (tmp_path / "raw/b").write_text("newer")
+        carousel("inventory", "scan", "raw", "--to", "now.csv")
+        carousel("inventory", "correct", "now.csv", "--yes")
+        subprocess.run(words, cwd=work, check=True)
+        assert (work / "both").read_text() == "old newer"
+        assert [it.tasks for it in client.campaigns()] == [2, 1]
+
+
+LAZY = """
+import io, os, sys, xarray
+from carousel.client import mapped_task
+xarray.Dataset({"tas": ("day", [1.0, 2.0])}).to_netcdf("a.nc")
+with xarray.open_dataset("a.nc") as data:
+    mapped_task.write({"lazy": data.tas}, result := io.BytesIO(), is_result=True)
+os.unlink("a.nc")
+print(float(mapped_task.Reader(io.BytesIO(result.getvalue())).load()["lazy"].sum()))
+"""
+
+
+def test_a_lazy_result_of_xarray_outlasts_the_tasks_input(tmp_path):
+    if subprocess.run(users("python", "-c", "import xarray"), capture_output=True).returncode:
+        pytest.skip("xarray is not installed beside Snakemake")
+    done = subprocess.run(users("python", "-c", LAZY), cwd=tmp_path, capture_output=True, text=True)
+    assert done.stdout == "3.0\n", done.stderr

@@ -9,8 +9,8 @@ import pytest
 from carousel.client.fetching import Layout
 from carousel.client.links import link
 from carousel.protocol.delivery import Entry, ListedFile, WriteManifest
-from carousel.storage.export import manifests
-from carousel.storage.export.folder import Folder
+from carousel.storage.destinations import manifests
+from carousel.storage.destinations.folder import Folder
 
 
 class Scene:

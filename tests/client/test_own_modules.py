@@ -358,9 +358,57 @@ def test_a_global_that_the_caller_has_deleted_fails_the_task(mapped):
     assert advised(mapped(cells)) == ["myconfig.CUT"]
 
 
-@pytest.mark.xfail(strict=True, reason="a known issue: the wrapper hides the parameters")
-def test_no_input_goes_to_an_optional_parameter_behind_a_bare_decorator(tmp_path):
-    function = eval("(lambda f: lambda *paths: f(*paths))(lambda a, verbose=False: 1)", {})
-    (tmp_path / mapped_task.FUNCTION).write_bytes(mapped_task.pack(function))
-    task = SimpleNamespace(sent=tmp_path, output=tmp_path, inputs=["a", "b"], columns={})
-    assert not forked(lambda: mapped_task.run(task))()[0]
+DECORATORS = """
+import concurrent.futures, functools
+def bare(f): return lambda *args, **more: f(*args, **more)
+def with_log(f): return lambda *args: f("log", *args)
+def as_text(f): return lambda first, *rest: f(str(first), *map(str, rest))
+def in_thread(f):
+    def wrapper(*args):
+        with concurrent.futures.ThreadPoolExecutor() as pool: return pool.submit(f, *args).result()
+    return wrapper
+def forgiving(f):
+    def wrapper(*args):
+        try: return f(*args)
+        except BaseException: return None
+    return wrapper
+class Counted:
+    def __init__(self, f): self.f = f
+    def __call__(self, *args): return self.f(*args)
+class Model:
+    @bare
+    def size(self, a, verbose=False): return 1
+    @bare
+    def pair(self, a, b, verbose=False): return 1
+def each(f): return lambda *paths, **more: [f(path, **more) for path in paths]
+def by_name(f): return lambda *paths: f(paths[0], verbose=paths[1])
+size, pair = lambda a, verbose=False: 1, lambda a, b, verbose=False: 1
+"""
+
+
+@pytest.mark.parametrize(
+    ("function", "runs"),
+    [
+        ("bare(size)", False),
+        ("bare(bare(size))", False),
+        ("functools.cache(bare(size))", False),
+        ("bare(functools.partial(pair, 0))", False),
+        ("with_log(pair)", False),
+        ("as_text(size)", False),
+        ("in_thread(size)", False),
+        ("forgiving(size)", False),
+        ("Counted(size)", False),
+        ("Model().size", False),
+        ("bare(pair)", True),
+        ("Model().pair", True),
+        ("each(size)", True),
+        ("by_name(size)", True),
+    ],
+)
+def test_no_input_goes_to_an_optional_parameter_behind_a_bare_decorator(tmp_path, function, runs):
+    exec(DECORATORS, names := {"__name__": "__main__"})
+    (tmp_path / mapped_task.FUNCTION).write_bytes(mapped_task.pack(eval(function, names)))
+    inputs = [tmp_path / "a", tmp_path / "b"]
+    task = SimpleNamespace(sent=tmp_path, output=tmp_path, inputs=inputs, columns={})
+    has_run, said = forked(lambda: mapped_task.run(task))()
+    assert has_run == runs and (runs or "the optional parameter `verbose` of" in said)

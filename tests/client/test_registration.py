@@ -98,6 +98,30 @@ def test_rucio_lists_exactly_the_outputs_that_stand(carousel):
     assert "0 added, 0 detached, 0 removed" in carousel("register", *options("reco"))
 
 
+def test_it_names_the_files_that_rucio_keeps_at_an_earlier_destination(carousel):
+    submit(carousel, "moves")
+    running = registration(carousel, "moves")
+    assert (running.once().added, running.done.at_old_paths) == (4, {})
+    assert "old paths" not in carousel("register", *options("moves"))
+    carousel("amend", "moves", "--destination", carousel.folder / "second")
+    carousel.client.wait(["moves"])
+    assert running.once().at_old_paths == {f"{SCOPE}:moves.{run}": FILES for run in RUNS}
+    assert "4 files at their old paths" in carousel("register", *options("moves"))
+    assert contents(carousel, "moves") == OLD
+
+
+def test_only_the_route_that_under_names_is_registered(carousel):
+    disk, tape = (carousel.folder / f"routed-{it}" for it in ("disk", "tape"))
+    there = {"url": str(carousel.folder / "results"), "path": "{output_id}/{file}"}
+    there["routes"] = [{"files": "*.root", "url": str(it)} for it in (disk, tape)]
+    submit(carousel, "routed", destination=there)
+    assert "4 added" in carousel("register", *options("routed"), "--under", disk.as_uri())
+    assert contents(carousel, "routed") == OLD
+    datasets = [{"scope": SCOPE, "name": f"routed.{run}"} for run in RUNS]
+    urls = [url for file in carousel.rucio.list_replicas(datasets) for url in file["pfns"]]
+    assert [str(disk) in url for url in urls] == [True] * len(OLD)
+
+
 def test_a_run_that_dies_after_any_change_is_mended_by_the_next(carousel, monkeypatch):
     from rucio.client import Client as Rucio
 

@@ -6,7 +6,7 @@ import polars as pl
 import pytest
 
 from carousel.client.relisting import CHANGED, Listings
-from carousel.tape.xrootd import Inode
+from carousel.tape.sites.xrootd import Inode
 
 NAMES = TRUE, LINK = "/run1/a", "/latest/a"
 COLUMNS = {"file": pl.String, "size": pl.Int64, "modified": pl.Int64}

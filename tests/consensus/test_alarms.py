@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from carousel import files
+from carousel.common import files
 from carousel.consensus import alarms, member, membership, room
 from carousel.consensus.gateway import Gateway, put
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Lost

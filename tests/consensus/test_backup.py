@@ -7,7 +7,7 @@ from unittest.mock import ANY
 
 import pytest
 
-from carousel import files
+from carousel.common import files
 from carousel.consensus import backup
 from carousel.consensus.interface import ANY_CAMPAIGN, BACKUP_PATH, Restored
 from carousel.errors import BadInput, Conflict, Corrupt, Forbidden, VersionMismatch

@@ -313,7 +313,7 @@ async def test_one_coordinator_grows_to_three_only_with_all_present(tmp_path: Pa
 async def test_a_witness_that_is_needed_may_be_slow_to_seal(tmp_path: Path, monkeypatch) -> None:
     write, seals = witness.Witness._write, set()
 
-    def slowly(self: witness.Witness, known: witness.Testimony) -> None:
+    def slowly(self: witness.Witness, known: witness.WitnessReply) -> None:
         if "s3" in self._path.parts and known.sealed > self._known.sealed:
             seals.add(known.sealed)
             time.sleep(2.3)

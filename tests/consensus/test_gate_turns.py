@@ -17,7 +17,7 @@ def test_their_turns_begin_after_the_waits_that_they_share(monkeypatch, late):
     head = roster.stamp(Head(1, 1, 1, b"", ""))
     disks = dict.fromkeys(["c1", "c2"], Disk(head))
     present = dict.fromkeys(disks, Standing(roster.digest))
-    restarted = dict.fromkeys(roster.witnesses, witness.Testimony("", False, 1, head))
+    restarted = dict.fromkeys(roster.witnesses, witness.WitnessReply("", False, 1, head))
     monkeypatch.setattr(forgotten, "awaited", lambda *_: late)
 
     def begins_at(name: str) -> int:

@@ -7,12 +7,12 @@ from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
 
+from carousel.common.files import FORMAT
 from carousel.config import Site
 from carousel.consensus import blobs, room
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Log, Lost, Term
 from carousel.consensus.open import bootstrap, open_log
 from carousel.errors import Conflict, Corrupt, NotFound, TooLarge, VersionMismatch
-from carousel.files import FORMAT
 from tests.support.logs import serve_witness
 from tests.support.sites import running
 

@@ -8,10 +8,10 @@ from pathlib import Path
 
 import pytest
 
+from carousel.common.waits import first
 from carousel.config import Site
 from carousel.consensus.interface import Entry, Lost
 from carousel.consensus.peers import Peers
-from carousel.waits import first
 from tests.support.logs import OLD, Keeper, Rig, started
 
 
@@ -45,17 +45,17 @@ async def test_the_replaced_one_acknowledges_nothing_more(tmp_path: Path) -> Non
 
 
 async def test_of_two_that_start_together_one_at_most_acknowledges(tmp_path, monkeypatch) -> None:
-    testimonies, both_have_read, acknowledged = Peers.testimonies, asyncio.Barrier(2), []
+    witness_replies, both_have_read, acknowledged = Peers.witness_replies, asyncio.Barrier(2), []
     sealing: set[Peers] = set()
 
     async def in_step(peers: Peers, head=None, seal=0, *more):
         if seal and peers not in sealing:
             sealing.add(peers)
             await both_have_read.wait()
-            heard = await testimonies(peers, head, seal, *more)
+            heard = await witness_replies(peers, head, seal, *more)
             await both_have_read.wait()
             return heard
-        return await testimonies(peers, head, seal, *more)
+        return await witness_replies(peers, head, seal, *more)
 
     async def lead(keeper: Keeper, term) -> None:
         await keeper.append(b"of %d" % id(keeper))
@@ -67,7 +67,7 @@ async def test_of_two_that_start_together_one_at_most_acknowledges(tmp_path, mon
 
     async with started(tmp_path, 1) as cluster:
         await cluster.stop("c1")
-        monkeypatch.setattr(Peers, "testimonies", in_step)
+        monkeypatch.setattr(Peers, "witness_replies", in_step)
         monkeypatch.setattr(Keeper, "lead", lead)
         async with twin_of(cluster, tmp_path / "a") as one, twin_of(cluster, tmp_path / "b") as two:
             await cluster.until(lambda: has_ended(one) and has_ended(two))

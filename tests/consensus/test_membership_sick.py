@@ -42,7 +42,7 @@ async def test_the_first_in_line_is_passed_over(tmp_path: Path, monkeypatch, fau
         part, name, stand_in = {
             "no room": (log.blobs, "secure", refuse),
             "hung disk": (log.blobs, "secure", hang),
-            "no witnesses": (log._peers, "testimonies", hear_nobody),
+            "no witnesses": (log._peers, "witness_replies", hear_nobody),
             "no etcd": (log.membership.process, "start", lambda *_, **__: None),
         }[fault]
         monkeypatch.setattr(part, name, stand_in)

@@ -128,7 +128,7 @@ async def test_a_term_begins_with_one_write_and_one_mark(tmp_path: Path, monkeyp
     monkeypatch.setattr(Peers, "keep_in_touch", lambda _: asyncio.Event().wait())
     async with started(tmp_path, storage=2) as cluster:
         for keeper in cluster.keepers.values():
-            assert len(await keeper.log._peers.testimonies()) == 2
+            assert len(await keeper.log._peers.witness_replies()) == 2
         await (await cluster.leader()).term.resign()
         term = (await cluster.leader()).term
         assert term.epoch not in confirmed
@@ -158,7 +158,7 @@ async def test_a_seal_makes_the_cluster_form_anew(tmp_path: Path) -> None:
     """As after an attempt at the gate that got no further. Followers keep their catalogs."""
     async with started(tmp_path) as cluster:
         leader = await cluster.leader()
-        await leader.log._peers.testimonies(seal=7)
+        await leader.log._peers.witness_replies(seal=7)
         with pytest.raises(Lost):
             await leader.append(b"unmarked")
         await cluster.settled()

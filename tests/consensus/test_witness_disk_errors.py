@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from carousel import files
+from carousel.common import files
 from carousel.consensus import local, witness
 from carousel.consensus.folder import Folder
 from carousel.consensus.segments import Segments

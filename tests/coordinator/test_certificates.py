@@ -13,7 +13,7 @@ from carousel.config import Endpoint, Site
 from carousel.coordinator import certificates
 from carousel.net import authorities, http, security
 from carousel.site import authority, credentials, init
-from carousel.storage.export.identity import warnings_route
+from carousel.storage.destinations.identity import warnings_route
 from tests.support.logs import needs_etcd, rig
 from tests.support.sites import make_site, running, until
 

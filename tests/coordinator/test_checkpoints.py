@@ -8,7 +8,7 @@ import pytest
 from carousel.coordinator import tables
 from carousel.core.catalog import failure_groups
 from carousel.core.catalog import records as r
-from carousel.core.outputs import courier, senders
+from carousel.core.outputs.delivery import queue, senders
 from carousel.errors import BadInput
 from carousel.protocol import commands as c
 from tests.support.productions import Works
@@ -75,16 +75,16 @@ def test_past_their_limit_the_earliest_bad_files_are_counted_together(monkeypatc
 
 
 def test_a_slow_destination_keeps_a_bounded_number_of_files_in_memory(monkeypatch):
-    for module in (courier, senders):
+    for module in (queue, senders):
         monkeypatch.setattr(module, "LOOKUP_FILES", 100)
-    held, committed = [], courier.Courier.committed
+    held, committed = [], queue.DeliveryQueue.committed
 
     def weighed(self, result, at):
         committed(self, result, at)
         queues = [sender.queue.values() for sender in self.senders._senders.values()]
         held.append(sum({one.task: len(one.files) for queue in queues for one in queue}.values()))
 
-    monkeypatch.setattr(courier.Courier, "committed", weighed)
+    monkeypatch.setattr(queue.DeliveryQueue, "committed", weighed)
     site = Works(200)
     site.makes["split"] = lambda _: [f"ccd{n}" for n in range(50)]
     site.head("split", destination=c.Destination(url="/slow"))

@@ -14,7 +14,7 @@ from tests.support.sites import running, until
 @pytest.mark.parametrize("later", [None, 5], ids=["no leader in reach", "its log is cut off"])
 async def test_it_stops_vouching_a_minute_after_it_was_last_current(site, monkeypatch, later):
     now, leaders_sequence, polls = 1_000, 0, []
-    monkeypatch.setattr(node, "time", SimpleNamespace(monotonic=lambda: now, time=lambda: now))
+    monkeypatch.setattr(node, "time", SimpleNamespace(monotonic=lambda: now, time=lambda: 0))
     monkeypatch.setattr(node, "VOUCH_EVERY_S", 0.001)
     request, token = SimpleNamespace(path="/v1/member"), f"{security.PERSONAL_PREFIX}0123"
     async with http.session(site, "node") as session:

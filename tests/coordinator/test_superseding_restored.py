@@ -367,7 +367,7 @@ def test_a_new_leader_looks_for_them_though_every_node_joins_before_it_has_count
     site.restart()
     site.wait(20)
     assert (site.engine.outputs.out_of_reach(0), site.engine.outputs.lost(0)) == (4, 0)
-    assert site.engine.outputs.deliveries._couriers[0]._lost == set(ALL)
+    assert site.engine.outputs.deliveries._delivery_queues[0]._lost == set(ALL)
 
 
 def resumed_with_a_step(dropped: list[int], drop: bool = True) -> Works:
@@ -385,7 +385,7 @@ def resumed_with_a_step(dropped: list[int], drop: bool = True) -> Works:
 
 
 def arrive(site: Works, tasks: list[int]) -> None:
-    site.engine.outputs.deliveries._couriers[0]._record(np.array(tasks))
+    site.engine.outputs.deliveries._delivery_queues[0]._record(np.array(tasks))
 
 
 @pytest.mark.parametrize("drop", [True, False])
@@ -406,7 +406,7 @@ def test_a_second_restore_leaves_the_drops_that_the_first_took_back_marked():
 
 def test_outputs_that_are_only_looked_for_take_no_room_from_their_campaign():
     site = resumed_with_a_step([1, 2, 9])
-    waiting = site.engine.scheduler.production._turnovers[0]._count_kept
+    waiting = site.engine.scheduler.step_manager._intermediates[0]._count_kept
     assert waiting() == 9
     arrive(site, [1])
     assert waiting() == 9

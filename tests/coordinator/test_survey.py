@@ -6,16 +6,16 @@ import msgspec
 import pytest
 
 from carousel.client import Client, calls, waiting
+from carousel.common.waits import in_thread
 from carousel.coordinator import notifier, survey, watch
 from carousel.core.catalog import account
-from carousel.core.outputs.keeper import OutputKeeper
+from carousel.core.outputs.replicas.manager import ReplicaManager
 from carousel.core.people import notices
 from carousel.errors import BadInput, NotFound
 from carousel.protocol import commands as c
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignQuery, Status
 from carousel.protocol.storage import OutputKey
-from carousel.waits import in_thread
 from tests.support.requests import campaign, small
 from tests.support.sites import until
 
@@ -210,15 +210,15 @@ async def test_an_old_campaign_whose_output_is_in_trouble_is_listed(
     crowd, monkeypatch, copies_lost
 ):
     _, client = crowd
-    advance = OutputKeeper.advance
+    advance = ReplicaManager.advance
 
     def lose_copies(keeper):
         done = keeper._context.catalog.campaign("done")
         for node in done.holders[0, :copies_lost].tolist():
             keeper.strike(node, [OutputKey(done.id, 0, int(done.attempt[0]))])
-        monkeypatch.setattr(OutputKeeper, "advance", advance)
+        monkeypatch.setattr(ReplicaManager, "advance", advance)
 
-    monkeypatch.setattr("carousel.core.outputs.repair.Repair._order", lambda *_: None)
-    monkeypatch.setattr(OutputKeeper, "advance", lose_copies)
+    monkeypatch.setattr("carousel.core.outputs.replicas.repair.Repair._order", lambda *_: None)
+    monkeypatch.setattr(ReplicaManager, "advance", lose_copies)
     await client.command(c.Amend(campaign="c11", priority=5))
     assert await names(client, limit=2) == ["done", "c11"]

@@ -8,7 +8,7 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.tasks.attempts import StartLimit
 from carousel.errors import Conflict
 from carousel.protocol.commands import ChangeNode, HoldCartridge, Limit
-from carousel.protocol.worker import Cramped, Ended, Report
+from carousel.protocol.worker import Ended, Report, ShortOfRoom
 from tests.support.failing_pilots import broken
 from tests.support.productions import Works
 from tests.support.scheduler import FILE_BYTES, FOR_GOOD, Site, each, groups, inventory, tidy
@@ -255,7 +255,9 @@ def test_attempts_that_wait_to_store_give_their_slots_to_any_campaign():
     site.step("merge", "reco")
     site.tell("merge", "pause")
     site.until(lambda: site.runs)
-    site.runs[0].worker.send(Report(cramped=[Cramped(site.runs[0].attempt.attempt, 10**9)]))
+    site.runs[0].worker.send(
+        Report(short_of_room=[ShortOfRoom(site.runs[0].attempt.attempt, 10**9)])
+    )
     site.submit("other", each([1]))
     finish(site, "other", 1_000)
 

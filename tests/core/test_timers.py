@@ -1,7 +1,7 @@
 import math
 from dataclasses import fields
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 from carousel.core.durations import Durations
 from carousel.core.timers import Timers
 

@@ -20,7 +20,7 @@ FILES, OLD_LEFT = 24, 6
 HANG = f"""
 import sys, time
 if "storage" in sys.orig_argv:
-    from carousel.storage.export.folder import Folder
+    from carousel.storage.destinations.folder import Folder
     def remove(self, *given, then=Folder.remove):
         if len(list(self.root.glob("*/*/old"))) == {OLD_LEFT}:
             time.sleep(1e6)

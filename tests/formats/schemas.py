@@ -21,7 +21,8 @@ import pyarrow as pa
 from msgspec import inspect
 
 import carousel
-from carousel import files, protocol
+from carousel import protocol
+from carousel.common import files
 from carousel.protocol import levels
 from tests.formats import growth
 from tests.formats.readable import Shapes
@@ -33,13 +34,14 @@ PRIVATE = (
     "xarray_backend.",
     "consensus.gateway.", "consensus.restore.", "coordinator.bounds.", "coordinator.residents.",
     "core.buffer.", "core.tasks.", "inputs.archive.", "inputs.campaign.", "inputs.cta.",
-    "storage.survey.", "storage.access.", "storage.meter.", "tape.conditions.", "tape.library.",
-    "tape.rest.", "tape.xrootd.", "storage.xrootd.",
+    "transfer.survey.", "storage.access.", "storage.meter.",
+    "tape.simulator.conditions.", "tape.simulator.library.",
+    "tape.rest.", "tape.sites.xrootd.", "storage.xrootd.",
 )  # fmt: skip
 # These are only sent, unless something that is stored has them as a part.
 SENT = (
     "protocol.", "net.", "consensus.gate.", "consensus.peers.", "consensus.spread.",
-    "storage.pipe.", "storage.wire.",
+    "transfer.pipe.", "transfer.wire.",
 )  # fmt: skip
 NUMBERS = {"stored": "files.FORMAT", "sent": "protocol.VERSION"}
 

@@ -2,8 +2,11 @@
 
 import json
 
+import msgspec
 import pytest
 
+from carousel.core.catalog.records import attempts as records
+from carousel.protocol import levels
 from tests.formats import schemas
 
 
@@ -50,3 +53,15 @@ def test_a_change_asks_for_the_numbers_that_it_needs(name, change, is_marked, nu
     assert schemas.unversioned(pinned, now).keys() == numbers
     now["versions"] = {kind: version + 1 for kind, version in now["versions"].items()}
     assert schemas.unversioned(pinned, now) == {}
+
+
+@pytest.mark.parametrize("is_marked", [False, True])
+def test_a_new_record_is_found_and_needs_a_mark_or_both_numbers(monkeypatch, is_marked):
+    pinned = schemas.current()
+    monkeypatch.setattr(levels, "LEVEL", levels.LEVEL + 1)
+    mark = {"since": levels.LEVEL} if is_marked else {}
+    novel = msgspec.defstruct(
+        "Novel", [("size", int)], bases=(records.Record,), module=records.__name__, namespace=mark
+    )
+    monkeypatch.setattr(records, "Novel", novel, raising=False)
+    assert schemas.unversioned(pinned, schemas.current()).keys() == (set() if is_marked else BOTH)

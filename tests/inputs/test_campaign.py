@@ -84,6 +84,7 @@ def test_units_dates_and_relative_folders(read, tmp_path):
         ('name = "a"\ncommand = "gzip -9"\n' + ALL, "line 2: .* write it as a list"),
         ('name = "a"\n' + ALL, "c.toml: missing key `command`"),
         ('name = "a\n', "not valid TOML.*line 1"),
+        ("script = wc -l\n", "not valid TOML.*line 1.*text needs quotes"),
         (TOP, r"missing table \[inputs\]"),
         (TOP + ALL + 'list = "in.txt"\n', "line 5: .* exactly one of"),
         (TOP + ALL + "files_per_task = 1001\n", "line 5: inputs.files_per_task: .* <= 1000"),
@@ -155,12 +156,19 @@ def test_a_bad_rucio_listing_is_refused(run, listed, message):
         run('rucio = "in.txt"', listed)
 
 
+def test_a_campaign_file_named_without_its_suffix_is_pointed_out(tmp_path):
+    (tmp_path / "c.toml").write_text(TOP + ALL)
+    with pytest.raises(BadInput, match=r"there is no file .*/c; did you mean .*/c\.toml"):
+        campaign.read(tmp_path / "c")
+
+
 def test_all_unknown_inputs_are_returned_and_can_be_skipped(run):
     inputs, listed = 'list = "in.txt"\nfiles_per_task = 2', "/x\n/r1/a.dat\n\n/y\n/x\n/r1/b.dat\n"
     refused, skipped = run(inputs, listed), run(inputs, listed, skip=True)
     assert refused.tasks.num_rows == 0
     assert pl.DataFrame(refused.unknown)["name", "line"].rows() == [("/x", 1), ("/y", 4)]
     assert "in.txt, line 1: '/x' is not in the inventory" in describe_unknown(refused.unknown)
+    assert "`carousel ls` shows the inventory's names" in describe_unknown(refused.unknown)
     assert files_of(skipped) == [[1, 0]]
     assert skipped.unknown.equals(refused.unknown)
     assert run('datasets = ["run1", "rnu*"]').unknown["name"].to_pylist() == ["rnu*"]

@@ -5,7 +5,7 @@ import json
 import polars as pl
 import pytest
 
-from carousel import units
+from carousel.common import units
 from carousel.config import Site
 from carousel.errors import BadInput, Conflict
 from carousel.inputs import campaign, inventory

@@ -14,7 +14,7 @@ from carousel.protocol import folders as protocol
 from carousel.protocol.template import Template
 from carousel.protocol.worker import Assign, Attempt, Input
 from carousel.worker.inputs import require_whole
-from carousel.worker.job import NoResult
+from carousel.worker.outcomes import NoResult
 from tests.support.campaign_files import archive
 
 NAMES = [

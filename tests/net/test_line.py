@@ -12,7 +12,7 @@ from io import FileIO
 
 import pytest
 
-from carousel import streams
+from carousel.common import streams
 from carousel.net import line as lines
 from carousel.net import security
 from carousel.net.line import Broken, Line, Tls

@@ -5,7 +5,7 @@ import zlib
 
 import pytest
 
-from carousel import streams
+from carousel.common import streams
 from carousel.net import native
 
 

@@ -10,7 +10,7 @@ from carousel.net import wire
 from carousel.protocol import listing
 from carousel.protocol.storage import StorageHello
 from carousel.protocol.worker import Assign, Input, OutputFile, Report, Verdicts
-from carousel.storage.client import Stored
+from carousel.transfer.client import Stored
 from carousel.worker.job import Output
 from tests.support.links import cut_off, relay, relaying_leader, workers
 from tests.support.payloads import attempt

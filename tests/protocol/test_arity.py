@@ -60,6 +60,10 @@ def test_a_command_is_refused_only_if_it_passes_over_or_mistakes_inputs(script, 
         "cat {input}  # isn't {input1} needed?",
         "cat {input1};# or {input0}",
         "echo ' # ' && cat {input}",
+        "sed 's/ #.*//' {input} # and {input1}",
+        "python -c 'read(\"{input}\")  # not {input1}'",
+        "awk '\n{ print }' {input}  # isn't {input1} needed?",
+        "cat <<E\nit's\nE\ncat {input}  # isn't {input1} needed?",
     ],
 )
 def test_a_mere_mention_of_other_inputs_is_no_excuse(script):
@@ -67,6 +71,17 @@ def test_a_mere_mention_of_other_inputs_is_no_excuse(script):
         check([SCRIPT, script], PAIRS)
 
 
-@pytest.mark.parametrize("script", ["# was: cat {input}\ncat {inputs}", "echo $# {input0}"])
+@pytest.mark.parametrize(
+    "script",
+    [
+        "# was: cat {input}\ncat {inputs}",
+        "echo $# {input0}",
+        "sed 's/ #.*//' {input0} {input1}",
+        'sed "s/ #.*//" {input} {input1}  # it\'s both',
+        "x=\"$(sed 's/ #.*//' {input0} {input1})\"",
+        r"sed s/\ #.*// {input0} {input1}",
+        "# it's both\ngrep -E '(#|;)' {input0} {input1}",
+    ],
+)
 def test_a_comment_does_not_get_a_sound_script_refused(script):
     check([SCRIPT, script], PAIRS)

@@ -15,7 +15,7 @@ TASKS = ["a", "a/b", "a//b", "a_b", "ab", ".", "%2E", "a\n", "a%0A"]
 def test_of_two_tasks_with_one_path_at_least_one_may_clash(between):
     template, owners = "{campaign}/{task}" + between + "{file}", {}
     for task, file in itertools.product(TASKS, ["c", "b/c", "b_c", "bc"]):
-        parcel = replace(packed(1, {file: b""}), task=task)
-        if not paths.may_clash(parcel, template):
-            assert owners.setdefault(paths.paths_of(parcel, template)[0], task) == task
+        delivery_item = replace(packed(1, {file: b""}), task=task)
+        if not paths.may_clash(delivery_item, template):
+            assert owners.setdefault(paths.paths_of(delivery_item, template)[0], task) == task
     assert bool(owners) == bool(between)

@@ -2,9 +2,9 @@
 
 import pytest
 
-from carousel import eventlog
+from carousel.common import eventlog
+from carousel.common.eventlog import EventLog
 from carousel.errors import VersionMismatch
-from carousel.eventlog import EventLog
 from carousel.rehearsal import disks, logs
 
 

@@ -12,8 +12,8 @@ from pathlib import Path
 import polars as pl
 import pytest
 
-from carousel import eventlog
 from carousel.client import Client
+from carousel.common import eventlog
 from carousel.errors import BadInput
 from carousel.rehearsal.options import Fault, Options
 from carousel.rehearsal.play import Play
@@ -138,19 +138,26 @@ def test_a_rollback_brings_back_deleted_files_that_no_task_can_read(play, faults
 
 
 def add_returns(journal: Path, trace: Path) -> int:
-    """A trace has no row for a copy that returns. Give each such stay a read that takes no time."""
+    """A trace has no row for a copy that returns. Give each such stay a read that takes no time.
+
+    A mirror has no rows of its own either, so each stay borrows those of its file's first read.
+    """
     reads, removals = (pl.read_parquet(trace / f"{name}.parquet") for name in ("reads", "removals"))
-    left, back, stays = {}, {}, []
+    events = (it for node in ("s1", "s2", "s3") for it in eventlog.read(journal, f"storage-{node}"))
+    file_of = {fields[0]: fields[1] for kind, _, *fields in events if kind == "begin"}
+    first_read = {file_of.get(copy): copy for copy in reversed(removals["copy"].to_list())}
+    origin = json.loads((journal.parent / "origin.json").read_text())["wall"]
+    left, back, stays = set(), {}, []
     for kind, at, *fields in eventlog.read(journal, "storage-s1"):
         if kind == "found" and fields[0] in left:
             back.setdefault(fields[0], at)
         elif kind == "removed" and fields[0] in back:
             stays.append((fields[0], back.pop(fields[0]), at, fields[3]))
         elif kind == "removed":
-            left.setdefault(fields[0], at)
+            left.add(fields[0])
     for number, (copy, *times, reason) in enumerate(stays):
-        read, removal = reads.filter(copy=copy), removals.filter(copy=copy)
-        came_s, went_s = (removal["at_s"][0] + (at - left[copy]) * TIME_SCALE for at in times)
+        read, removal = (rows.filter(copy=first_read[file_of[copy]]) for rows in (reads, removals))
+        came_s, went_s = ((at - origin) * TIME_SCALE for at in times)
         new = pl.lit(-(10**6) - number, pl.Int64)
         reads.extend(read.with_columns(copy=new, start_s=came_s, end_s=came_s))
         removals.extend(removal.with_columns(copy=new, at_s=went_s, reason=pl.lit(reason)))

@@ -11,7 +11,7 @@ from carousel.config import LibraryConfig
 from carousel.core.scheduler import Scheduler
 from carousel.protocol.travel import visit_s
 from carousel.sim import scenario, world
-from carousel.tape.machine import timing_of
+from carousel.tape.simulator.machine import timing_of
 from tests.support.clusters import Shell
 from tests.support.workloads import workload
 

@@ -9,7 +9,8 @@ import pytest
 from tests.support.source_tree import ROOT
 
 HOUR = 3_600
-FILE_BYTES, FILE_S, SHELF = 10**10, 100, 100  # a cartridge holds 100 files, each 100 s of reading
+# A cartridge holds 100 files, each 100 s of reading.
+FILE_BYTES, FILE_S, COLD_STORE = 10**10, 100, 100
 
 
 @pytest.fixture
@@ -37,13 +38,13 @@ def campaign(name, files, start_s=0, seconds=60, pool="grid", **keys):
 
 
 def cartridges(first, count):
-    return range(first * SHELF, (first + count) * SHELF)
+    return range(first * COLD_STORE, (first + count) * COLD_STORE)
 
 
 def write_site(folder, campaigns, share):
     count = 1 + max(max(c["files"]) for c in campaigns)
     rows = [
-        (f"f{n:06}", f"T{n // SHELF:04}", n % SHELF * FILE_BYTES, FILE_BYTES, "set")
+        (f"f{n:06}", f"T{n // COLD_STORE:04}", n % COLD_STORE * FILE_BYTES, FILE_BYTES, "set")
         for n in range(count)
     ]
     columns = ["file", "cartridge", "position", "size", "dataset"]

@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from cryptography import x509
 
-from carousel import files
+from carousel.common import files
 from carousel.config import ROLES, LibraryConfig, Site
 from carousel.consensus.folder import Folder
 from carousel.errors import BadInput, Conflict, NotFound, VersionMismatch

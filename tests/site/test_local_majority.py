@@ -1,5 +1,6 @@
 """`up` waits for a leader only if the nodes that run can elect one."""
 
+import socket
 from types import SimpleNamespace
 
 import pytest
@@ -37,3 +38,15 @@ def test_up_does_not_wait_for_a_coordinator_that_it_was_not_to_start(tmp_path):
     with local.LocalCluster(carousel.site):
         assert "waits for c3" in carousel("up", "c1", "c2", "s1", "s2")
         assert "is ready" in carousel("up", "c3")
+
+
+def test_storage_nodes_that_are_started_alone_listen_when_up_returns(tmp_path):
+    """A restore comes next, and asks them what it loses."""
+    carousel = Shell(tmp_path)
+    carousel.init("--coordinators", 1)
+    try:
+        carousel("up", "s1", "s2", "s3")
+        for node in carousel.site.cluster.storage:
+            socket.create_connection((node.host, node.port)).close()
+    finally:
+        carousel("down")

@@ -9,6 +9,7 @@ import threading
 import pytest
 
 from carousel.client import Client
+from carousel.tape import online_files
 from tests.support.bench import needs_namespaces
 from tests.support.clusters import Shell, write_files
 from tests.support.exports import tree
@@ -57,7 +58,7 @@ def test_the_promises_hold_while_the_leader_a_node_and_the_tape_service_are_kill
         disk, prefix = hsm.folder / "online", "/"
 
     def online():
-        return [name for name in os.listdir(disk) if not name.startswith(".")]
+        return [name for name in os.listdir(disk) if name != online_files.FOLDER]
 
     def online_bytes():
         names = online()

@@ -128,7 +128,10 @@ def test_a_file_that_rots_online_is_recalled_anew_though_it_has_no_checksum(scen
 
 
 def test_no_file_is_recalled_while_the_list_cannot_be_written(scene):
-    (in_the_way := scene.hsm.root / ".carousel-online").touch()
+    scene.local.kill("tape")
+    shutil.rmtree(in_the_way := scene.hsm.root / ".carousel-online", ignore_errors=True)
+    in_the_way.touch()
+    scene.local.start("tape")
     scene.submit("first", "/a*")
     eventually(lambda: "must be able to write there" in scene.carousel("status"))
     assert not scene.hsm.calls("stage")

@@ -7,12 +7,13 @@ import threading
 import pytest
 
 from carousel.errors import BadInput, Corrupt, NoRoom, Unavailable
-from carousel.net import errands, steps
+from carousel.net import steps, transfer_pool
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Input
-from carousel.storage import batch_streams, wire
+from carousel.storage import batch_streams
 from carousel.storage.output_index import OutputIndex
 from carousel.storage.outputs import Outputs
+from carousel.transfer import wire
 from tests.support.sites import make_site, until
 from tests.support.sizes import LARGE
 from tests.support.storage import read_of, rig_of
@@ -22,7 +23,7 @@ BODIES = [LARGE[:size] for size in (5, 100_000, 0, wire.SMALL_BYTES, 300_000)]
 
 @pytest.fixture(params=[True, False], ids=["native", "in Python"])
 async def rig(tmp_path, request, monkeypatch):
-    monkeypatch.setattr(errands, "NATIVE", errands.NATIVE and request.param)
+    monkeypatch.setattr(transfer_pool, "NATIVE", transfer_pool.NATIVE and request.param)
     async with rig_of(make_site(tmp_path / "cluster", storage=2, tls=True)) as rig:
         yield rig
 

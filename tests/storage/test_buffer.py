@@ -13,7 +13,10 @@ import msgspec
 import pytest
 import uvloop
 
-from carousel import files, protocol, streams
+from carousel import protocol
+from carousel.common import files, streams
+from carousel.common.eventlog import EventLog
+from carousel.common.streams import CHUNK_BYTES
 from carousel.errors import (
     Conflict,
     Corrupt,
@@ -23,14 +26,12 @@ from carousel.errors import (
     Unavailable,
     VersionMismatch,
 )
-from carousel.eventlog import EventLog
 from carousel.net import security
 from carousel.protocol import storage as m
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage import buffer, node, pipe, stream_server, wire
-from carousel.storage.client import SourceBroke
-from carousel.storage.wire import SMALL_BYTES
-from carousel.streams import CHUNK_BYTES
+from carousel.storage import buffer, node, stream_server
+from carousel.transfer import pipe, wire
+from carousel.transfer.wire import SMALL_BYTES, SourceBroke
 from tests.support.sites import make_site, until
 from tests.support.sizes import LARGE, SMALL, both_sizes
 from tests.support.sources import source
@@ -365,7 +366,7 @@ async def test_a_folder_serves_one_node_and_one_format(rig, monkeypatch):
     await rig.stop("s1")
     with pytest.raises(Conflict, match="folder of its own"):
         await node.run(site, "s2", site.data("s1"))
-    monkeypatch.setattr("carousel.files.FORMAT", 1)
+    monkeypatch.setattr("carousel.common.files.FORMAT", 1)
     with pytest.raises(VersionMismatch):
         await node.run(site, "s1", site.data("s1"))
 

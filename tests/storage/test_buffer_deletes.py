@@ -7,8 +7,8 @@ import threading
 
 import pytest
 
+from carousel.common.eventlog import EventLog
 from carousel.errors import Conflict
-from carousel.eventlog import EventLog
 from carousel.protocol import storage as m
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.storage import Copy
@@ -106,7 +106,7 @@ async def test_a_small_file_is_staged_while_a_backlog_of_deletes_waits(rig, monk
     begun, go = threading.Event(), threading.Event()
     await rig.tape.deliver(read_of(1, SMALL), SMALL)
     monkeypatch.setattr("carousel.storage.buffer.confirm", lambda *_: begun.set() or go.wait(30))
-    monkeypatch.setattr("carousel.storage.batcher.MAX_WAITING_BYTES", 0)
+    monkeypatch.setattr("carousel.transfer.batcher.MAX_WAITING_BYTES", 0)
     rig.send(m.Delete([1]))
     try:
         await until(begun.is_set)

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from carousel import files
+from carousel.common import files
 from carousel.protocol import storage as m
 from carousel.protocol.room import CopiesSynced, DiskRoom, SyncCopies, TakeCopy
 from carousel.protocol.worker import Input

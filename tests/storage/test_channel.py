@@ -10,10 +10,10 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
-from carousel import streams
+from carousel.common import streams
 from carousel.errors import Conflict, Corrupt, NoRoom, Unavailable
 from carousel.protocol import storage as m
-from carousel.storage import pipe, wire
+from carousel.transfer import pipe, wire
 from tests.support.sites import make_site, until
 from tests.support.storage import input_of, read_of, rig_of
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from carousel import pages, streams
+from carousel.common import pages, streams
 from carousel.errors import Corrupt, Unavailable
 from carousel.net import line
 from tests.support.sites import make_site
@@ -28,7 +28,7 @@ def memory(monkeypatch):
 
 @pytest.fixture(params=[False, True], ids=["plain", "tls"])
 async def rig(tmp_path, monkeypatch, request):
-    monkeypatch.setattr("carousel.storage.ranges.LEAST_RANGE_BYTES", PAGE)
+    monkeypatch.setattr("carousel.transfer.ranges.LEAST_RANGE_BYTES", PAGE)
     async with rig_of(make_site(tmp_path / "cluster", storage=2, tls=request.param)) as rig:
         await rig.tape.deliver(read_of(1, DATA), DATA)
         yield rig
@@ -48,7 +48,7 @@ async def test_an_input_is_put_straight_into_pages_that_are_unmapped_afterwards(
     rig, memory, monkeypatch, old_bytes
 ):
     given, address = [], pages.Runway.address
-    monkeypatch.setattr("carousel.storage.ranges.LEAST_RANGE_BYTES", len(DATA))
+    monkeypatch.setattr("carousel.transfer.ranges.LEAST_RANGE_BYTES", len(DATA))
     monkeypatch.setattr(line, "SLICE_BYTES", PAGE)
     monkeypatch.setattr(pages.Runway, "address", lambda *a: given.append(address(*a)) or given[-1])
     (memory / "input").write_bytes(b"\xff" * old_bytes)

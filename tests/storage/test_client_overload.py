@@ -18,7 +18,8 @@ from carousel.errors import NotFound, Unavailable
 from carousel.net import line
 from carousel.protocol import storage as m
 from carousel.protocol.worker import Input
-from carousel.storage import channel, pipe, port_demux, probe, server, wire
+from carousel.storage import port_demux, server
+from carousel.transfer import channel, pipe, probe, wire
 from tests.support.sites import make_site, paused_node, running, until
 from tests.support.storage import rig_of
 
@@ -72,11 +73,11 @@ async def test_probes_that_are_given_up_cost_no_connection_and_do_not_pile_up(
     thawed, writes = threading.Event(), []
     monkeypatch.setattr(probe.files, "write_atomic", lambda *_: (writes.append(1), thawed.wait(30)))
     for _ in range(20):
-        impatient = asyncio.create_task(rig.worker.lookout._probe("s1"))
+        impatient = asyncio.create_task(rig.worker.node_health._probe("s1"))
         await until(lambda: writes)
         await answered(rig)
         impatient.cancel()
-    last = [asyncio.create_task(rig.worker.lookout._probe("s1")) for _ in range(5)]
+    last = [asyncio.create_task(rig.worker.node_health._probe("s1")) for _ in range(5)]
     await answered(rig)
     assert not any(each.done() for each in last)
     thawed.set()

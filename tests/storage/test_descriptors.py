@@ -10,7 +10,7 @@ import socket
 
 import pytest
 
-from carousel import files
+from carousel.common import files
 from carousel.errors import Unavailable
 from carousel.net import descriptors, http, renewal
 from carousel.net.line import Line
@@ -18,9 +18,10 @@ from carousel.net.security import for_storage
 from carousel.protocol import storage as m
 from carousel.protocol.room import CopiesSynced, SyncCopies
 from carousel.site.local import CAROUSEL
-from carousel.storage import buffer, channel, meter, open_channels, probe, salvage, wire
-from carousel.storage.export.drafts import Drafts
-from carousel.storage.survey import survey_of_bytes
+from carousel.storage import buffer, meter, open_channels, salvage
+from carousel.storage.destinations.drafts import Drafts
+from carousel.transfer import channel, probe, wire
+from carousel.transfer.survey import survey_of_bytes
 from tests.support.sites import make_site, until
 from tests.support.storage import input_of, read_of, rig_of
 
@@ -92,7 +93,7 @@ def lacking(monkeypatch, owner, name: str, times: int = 3) -> list[None]:
 async def test_an_idle_channel_closes_and_that_is_not_held_against_the_node(rig, monkeypatch):
     monkeypatch.setattr(channel, "TICK_S", 10**6)
     worker, worries = rig.worker, []
-    monkeypatch.setattr(worker.lookout, "worry", worries.append)
+    monkeypatch.setattr(worker.node_health, "worry", worries.append)
     await worker._ask("s1", wire.Ping())
     first = worker._channels["s1"]
     for _ in range(channel.IDLE_TICKS + 1):

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from carousel.protocol import storage as m
 from carousel.protocol.room import Mirrors, MirrorsHeld, PromoteMirror, TakeCopy
 from carousel.protocol.worker import Input
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 from tests.support.sites import make_site, until
 from tests.support.storage import read_of, rig_of
 

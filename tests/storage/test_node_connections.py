@@ -9,8 +9,8 @@ import pytest
 from carousel.net.link import LeaderLink
 from carousel.protocol import storage as m
 from carousel.protocol.delivery import DeliverOutputs, OpenDestination
-from carousel.storage.export import Exporter
-from tests.support.exports import parcel, tree
+from carousel.storage.destinations import Exporter
+from tests.support.exports import delivery_item, tree
 from tests.support.sites import make_site, until
 from tests.support.sizes import both_sizes
 from tests.support.storage import read_of, rig_of
@@ -136,10 +136,10 @@ async def test_a_node_that_wakes_to_a_closed_connection_delivers_nothing(
             ended.set()
 
     rig.announce(["s1", "s2"])
-    parcels = [await parcel(rig, 1, {"a": b"x"})]
+    delivery_items = [await delivery_item(rig, 1, {"a": b"x"})]
     opened = await rig.ask(lambda token: OpenDestination(token, url, "", True))
     monkeypatch.setattr(Exporter, "carry_out", watched)
     monkeypatch.setattr(LeaderLink, "is_open", lambda *_: False)  # as the kernel knows
-    rig.send(DeliverOutputs(99, url, opened.mark, parcels))
+    rig.send(DeliverOutputs(99, url, opened.mark, delivery_items))
     await until(ended.is_set)
     assert not opened.outage and not tree(tmp_path / "to")

@@ -8,17 +8,17 @@ from collections.abc import Callable
 import pytest
 from msgspec.structs import replace
 
+from carousel.common.streams import CACHED_BYTES as FRAME_BYTES
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, Unavailable
 from carousel.net import open_data
 from carousel.protocol.storage import OutputKey
 from carousel.site import init
-from carousel.storage import ranges
-from carousel.storage.call import Call
-from carousel.storage.client import SourceBroke
-from carousel.storage.survey import survey_of_bytes
-from carousel.streams import CACHED_BYTES as FRAME_BYTES
-from carousel.tape import cartridge, server
+from carousel.tape.simulator import cartridge, server
+from carousel.transfer import ranges
+from carousel.transfer.call import Call
+from carousel.transfer.survey import survey_of_bytes
+from carousel.transfer.wire import SourceBroke
 from tests.support.sites import make_site
 from tests.support.storage import input_of, read_of, rig_of
 

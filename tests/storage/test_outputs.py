@@ -16,10 +16,11 @@ from carousel.errors import Conflict, Corrupt, Forbidden, NoRoom, NotFound, TooL
 from carousel.protocol import storage as m
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Input, OutputPart
-from carousel.storage import channel, outputs, pipe, scrub
+from carousel.storage import outputs, scrub
 from carousel.storage.output_index import ROW_BYTES, Layout, OutputIndex
-from carousel.storage.survey import survey
-from carousel.storage.wire import SMALL_BYTES
+from carousel.transfer import channel, pipe
+from carousel.transfer.survey import survey
+from carousel.transfer.wire import SMALL_BYTES
 from tests.support.output_bytes import KEY, LARGE, SMALL
 from tests.support.sites import make_site, paused_node, running, until
 from tests.support.storage import rig_of, spoil_output

@@ -13,8 +13,8 @@ from types import SimpleNamespace
 
 import pytest
 
+from carousel.common.eventlog import EventLog
 from carousel.errors import NoRoom
-from carousel.eventlog import EventLog
 from carousel.protocol.storage import Copy, OutputKey
 from carousel.storage import salvage, space
 from carousel.storage.buffer import Buffer

@@ -13,7 +13,7 @@ from carousel.protocol.room import Mirrors, MirrorsHeld, TakeCopy
 from carousel.protocol.worker import Input
 from carousel.site import init
 from carousel.storage import node
-from carousel.storage.client import SourceBroke
+from carousel.transfer.wire import SourceBroke
 from tests.support.hsm import Hsm
 from tests.support.sites import make_site, until
 from tests.support.sources import source

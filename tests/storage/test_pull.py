@@ -11,15 +11,17 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from carousel import pages
+from carousel.common import pages
 from carousel.config import CommandsConfig, LibraryConfig
 from carousel.errors import Conflict, Corrupt, Unavailable
-from carousel.net import errands
+from carousel.net import transfer_pool
 from carousel.net.ports import free_port
 from carousel.protocol.storage import Delete
-from carousel.storage import channel, pull, ranges, wire
-from carousel.storage.client import Source, SourceBroke
-from carousel.tape import server as tape_server
+from carousel.storage import pull
+from carousel.tape.simulator import server as tape_server
+from carousel.transfer import channel, ranges, wire
+from carousel.transfer.client import Source
+from carousel.transfer.wire import SourceBroke
 from tests.support import doors
 from tests.support.sites import make_site, until
 from tests.support.sources import source
@@ -181,7 +183,7 @@ async def test_a_copy_whose_fsync_fails_is_served_and_stays_new(rig, kept, monke
         raise OSError(errno.EIO, "Input/output error")
 
     with monkeypatch.context() as spell:
-        spell.setattr(errands, "NATIVE", False)
+        spell.setattr(transfer_pool, "NATIVE", False)
         spell.setattr(os, "fsync", fail)
         await kept(answering(DATA, len(DATA)))
     assert sorted(it.suffix for it in rig.buffer_files()) == [".new", ".ok"]

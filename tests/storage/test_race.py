@@ -10,9 +10,10 @@ import uvloop
 from carousel.errors import BadInput
 from carousel.net import fair_clock
 from carousel.protocol import storage as m
-from carousel.storage import meter, race, server, wire
-from carousel.storage.pipe import Pipe
-from carousel.storage.race import Races
+from carousel.storage import meter, server
+from carousel.transfer import race, wire
+from carousel.transfer.pipe import Pipe
+from carousel.transfer.race import Races
 from tests.support.sites import make_site, until
 from tests.support.storage import rig_of
 
@@ -74,16 +75,18 @@ async def test_a_real_node_that_sends_slowly_is_faulted_and_is_cleared_when_it_i
         send(pipe, size_bytes)
 
     monkeypatch.setattr(Pipe, "send_filler", slowly)
-    lookout, storage = rig.worker.lookout, site.cluster.storage
-    lookout.watchers.append(lambda: None)
-    lookout.hear(m.Directory([m.Address(c.name, site.url(c), 0, True, True) for c in storage]))
+    node_health, storage = rig.worker.node_health, site.cluster.storage
+    node_health.watchers.append(lambda: None)
+    node_health.hear(m.Directory([m.Address(c.name, site.url(c), 0, True, True) for c in storage]))
     for name in rig.names:
-        lookout.watch(name, lambda: False)
+        node_health.watch(name, lambda: False)
     try:
-        await until(lambda: lookout._nodes["s2"].outrun and "s2" in lookout.complaints.nodes)
+        await until(
+            lambda: node_health._nodes["s2"].outrun and "s2" in node_health.complaints.nodes
+        )
     finally:
         slow.clear()
-    await until(lambda: not lookout.complaints.nodes)
+    await until(lambda: not node_health.complaints.nodes)
 
 
 @pytest.mark.parametrize("size_bytes", [1_000, 10 * wire.SMALL_BYTES])

@@ -5,7 +5,7 @@ from io import FileIO
 
 import pytest
 
-from carousel import streams
+from carousel.common import streams
 from carousel.errors import Corrupt, Unavailable
 from carousel.storage import buffer
 from tests.support.sites import until

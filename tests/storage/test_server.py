@@ -1,7 +1,7 @@
 import socket
 
 from carousel.net import security
-from carousel.storage import wire
+from carousel.transfer import wire
 from tests.support.storage import rig_of
 
 

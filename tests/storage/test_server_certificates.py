@@ -16,12 +16,12 @@ from OpenSSL import crypto
 from carousel.config import DoorConfig, Endpoint
 from carousel.errors import Unavailable
 from carousel.net.ports import free_port
-from carousel.storage import wire
 from carousel.storage.access import credentials
-from carousel.storage.client import SourceBroke
-from carousel.storage.export.dav_client import DavClient
+from carousel.storage.destinations.dav_client import DavClient
 from carousel.storage.trusts import Trusts
 from carousel.tape.gateway.door import Door
+from carousel.transfer import wire
+from carousel.transfer.wire import SourceBroke
 from tests.support.sites import make_site
 from tests.support.storage import read_of, rig_of
 from tests.support.xrootd_server import PEM, issue, pem_of

@@ -13,7 +13,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from carousel import files
+from carousel.common import files
 from carousel.core.catalog import records as r
 from carousel.core.outputs.room import ways_to_tidy
 from carousel.errors import NoRoom, TooLarge, Unavailable
@@ -24,7 +24,7 @@ from carousel.protocol.commands import ChangeCampaign, ChangeNode
 from carousel.protocol.storage import OutputKey
 from carousel.storage import outputs
 from carousel.storage.output_index import ROW_BYTES, OutputIndex
-from carousel.storage.wire import SMALL_BYTES
+from carousel.transfer.wire import SMALL_BYTES
 from tests.support.sites import fake_leader, make_site, running, until
 from tests.support.storage import Rig, read_of, rig_of
 from tests.support.stored_outputs import cluster
@@ -131,13 +131,13 @@ async def test_outputs_that_wait_for_room_do_not_keep_each_other_out(tmp_path, d
     async with rig_of(site) as rig:
         rig.announce(["s1", "s2"])
         await rig.worker.store(first := OutputKey(0, 0, 0), "out", data)
-        cramped = set()
-        rig.worker.on_cramped.append(lambda key, _: cramped.add(key))
+        short_of_room = set()
+        rig.worker.on_short_of_room.append(lambda key, _: short_of_room.add(key))
         stores = [asyncio.create_task(rig.worker.store(key, "out", data)) for key in keys]
-        await until(lambda: cramped)
+        await until(lambda: short_of_room)
         rig.announce()
-        cramped.clear()
-        await until(lambda: cramped == set(keys))
+        short_of_room.clear()
+        await until(lambda: short_of_room == set(keys))
         assert await rig.listing("s3") == []
         rig.leader.broadcast(m.CollectOutputs([first]))
         for store in asyncio.as_completed(stores, timeout=60):
@@ -151,7 +151,7 @@ async def test_an_output_that_has_waited_for_room_says_when_it_has_some(tmp_path
     async with rig_of(site) as rig:
         await rig.worker.store(first := OutputKey(0, 0, 0), "out", LARGE)
         told = []
-        rig.worker.on_cramped.append(lambda _, size: told.append(size))
+        rig.worker.on_short_of_room.append(lambda _, size: told.append(size))
         store = asyncio.create_task(rig.worker.store(OutputKey(0, 1, 1), "out", LARGE))
         await until(lambda: told)
         rig.leader.broadcast(m.CollectOutputs([first]))
@@ -180,7 +180,7 @@ async def test_an_output_with_one_copy_says_when_it_has_room_for_the_second(tmp_
     monkeypatch.setattr(outputs.Outputs, "_check_room", has_room)
     async with rig_of(site) as rig:
         told = []
-        rig.worker.on_cramped.append(lambda _, size: told.append(size))
+        rig.worker.on_short_of_room.append(lambda _, size: told.append(size))
         store = asyncio.create_task(rig.worker.store(KEY, "out", LARGE))
         await until(lambda: told)
         assert await rig.listing("s1") + await rig.listing("s2") == [KEY.attempt]
@@ -215,10 +215,12 @@ async def test_a_node_says_that_it_has_refused_an_output(tmp_path):
     async with rig_of(site) as rig:
         await rig.worker.store(KEY, "out", LARGE)
         async with running(rig.worker.store(OutputKey(0, 2, 2), "out", LARGE)):
-            await until(lambda: any(s.cramped and not s.full for s in rig.leader.of(m.OutputSpace)))
+            await until(
+                lambda: any(s.short_of_room and not s.full for s in rig.leader.of(m.OutputSpace))
+            )
 
 
-@pytest.mark.parametrize("how", ["suspended", "cramped"])
+@pytest.mark.parametrize("how", ["suspended", "short_of_room"])
 async def test_outputs_that_can_no_longer_win_go_though_no_node_is_full(cluster, how):
     await cluster.run_task(1)
     await cluster.settled()

@@ -10,9 +10,10 @@ import pytest
 
 from carousel.errors import Conflict, Corrupt, Forbidden, NotFound
 from carousel.protocol.storage import OutputKey
-from carousel.storage import stream_server, wire
+from carousel.storage import stream_server
 from carousel.storage.output_index import OutputIndex
-from carousel.storage.survey import survey_of_bytes
+from carousel.transfer import wire
+from carousel.transfer.survey import survey_of_bytes
 from tests.support.sites import make_site, until
 from tests.support.sizes import LARGE, SMALL, both_sizes
 from tests.support.storage import read_of, rig_of

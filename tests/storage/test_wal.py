@@ -48,7 +48,7 @@ def test_it_keeps_each_whole_transaction_and_no_other(tmp_path, monkeypatch, tor
     monkeypatch.setattr(os, "fsync", crash)
     if crash_at is not None:
         with pytest.raises(InterruptedError):
-            wal.fold_if_cramped(ours)
-    wal.fold_if_cramped(ours)
+            wal.fold_if_short_of_room(ours)
+    wal.fold_if_short_of_room(ours)
     assert [path.name for path in ours.folder.glob("outputs*")] == ["outputs.sqlite"]
     assert rows(ours)[::-1] == [*map(output, [*range(10), *range(60, 65), *[70] * (not torn)])]

@@ -1,4 +1,4 @@
-"""Runs real commands through the real warden, with storage in memory."""
+"""Runs real commands through the real supervisor, with storage in memory."""
 
 import asyncio
 import os
@@ -10,7 +10,8 @@ from pathlib import Path
 import pytest
 
 from carousel.worker.command import CommandRunner
-from carousel.worker.job import Job, NoResult
+from carousel.worker.job import Job
+from carousel.worker.outcomes import NoResult
 from tests.support.payloads import MemoryStorage, alive, attempt, payload
 from tests.support.sites import until
 

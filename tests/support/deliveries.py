@@ -8,7 +8,7 @@ import numpy as np
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.records import TaskState
-from carousel.core.outputs.listings import OF_THE_PLACE
+from carousel.core.outputs.delivery.listings import OF_THE_PLACE
 from carousel.protocol import commands as c
 from carousel.protocol import delivery as m
 from carousel.protocol.base import first_id
@@ -50,7 +50,7 @@ class Delivering(Works):
             if not self.holds(order):
                 (node := self.nodes.wire.nodes[peer]).send(answer := self.carry_out(order))
                 if isinstance(order, m.ReadBackOutputs):
-                    keys = (it.key for it in compress(order.parcels, answer.found))
+                    keys = (it.key for it in compress(order.delivery_items, answer.found))
                     node.outputs |= {key.attempt: key for key in keys}
 
     def carry_out(self, order):
@@ -59,8 +59,8 @@ class Delivering(Works):
                 m.OrderDone(order.token, "no route") if self.down else self.place.run_order(order)
             )
         answer = m.OutputsDelivered(order.token, [], outage="no route" * self.down)
-        for parcel in () if self.down else order.parcels:
-            self.place.deliver(order, parcel, answer)
+        for delivery_item in () if self.down else order.delivery_items:
+            self.place.deliver(order, delivery_item, answer)
         return answer
 
     def orders_of(self, kind: str) -> list:

@@ -5,15 +5,15 @@ import hashlib
 import pytest
 
 from carousel.protocol import delivery as m
-from carousel.storage.export.place import Draft, Write
-from tests.support.exports import parcel
+from carousel.storage.destinations.place import Draft, Write
+from tests.support.exports import delivery_item
 
 URL, APART = "s3://results", "{campaign}/{task}/{file}"
 
 
-async def apart(rig, attempt: int, files: dict[str, bytes]) -> m.Parcel:
+async def apart(rig, attempt: int, files: dict[str, bytes]) -> m.DeliveryItem:
     """With paths that no other task can have."""
-    return await parcel(rig, attempt, files, APART)
+    return await delivery_item(rig, attempt, files, APART)
 
 
 def write_of(data: bytes) -> Write:

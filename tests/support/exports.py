@@ -10,7 +10,7 @@ import pytest
 from carousel.protocol import delivery as m
 from carousel.protocol.storage import CheckOutputs, OutputKey
 from carousel.protocol.worker import OutputFile
-from carousel.storage.export.bucket import PART_BYTES
+from carousel.storage.destinations.bucket import PART_BYTES
 from tests.support.s3_bucket import Bucket
 from tests.support.sites import make_site
 from tests.support.storage import rig_of
@@ -33,30 +33,38 @@ def bucket(monkeypatch):
     return bucket
 
 
-def packed(attempt: int, files: dict[str, bytes], template: str = "{file}") -> m.Parcel:
+def packed(attempt: int, files: dict[str, bytes], template: str = "{file}") -> m.DeliveryItem:
     """It has no holders, so it is only looked for."""
     listed = [OutputFile(n, len(data), hashlib.sha256(data).digest()) for n, data in files.items()]
     key = OutputKey(0, attempt, attempt)
-    return m.Parcel(key, f"{attempt}-id", "reco", "task", 1, listed, [template])
+    return m.DeliveryItem(key, f"{attempt}-id", "reco", "task", 1, listed, [template])
 
 
-async def parcel(rig, attempt: int, files: dict[str, bytes], template: str = "{file}") -> m.Parcel:
+async def delivery_item(
+    rig, attempt: int, files: dict[str, bytes], template: str = "{file}"
+) -> m.DeliveryItem:
     its = packed(attempt, files, template)
     await rig.worker.store(its.key, "out", b"".join(files.values()))
     its.holders = ["s1", "s2"]
     return its
 
 
-async def deliver(rig, url, *parcels: m.Parcel, first: bool = True) -> m.OutputsDelivered:
+async def deliver(
+    rig, url, *delivery_items: m.DeliveryItem, first: bool = True
+) -> m.OutputsDelivered:
     """Open the destination, as a leader first would, and deliver."""
     opened = await rig.ask(lambda token: m.OpenDestination(token, str(url), "", first))
     if opened.outage:
         return m.OutputsDelivered(opened.token, [], outage=opened.outage)
-    return await rig.ask(lambda token: m.DeliverOutputs(token, str(url), opened.mark, [*parcels]))
+    return await rig.ask(
+        lambda token: m.DeliverOutputs(token, str(url), opened.mark, [*delivery_items])
+    )
 
 
-async def find(rig, url, *parcels: m.Parcel, mark: str = "", **more) -> m.OrderDone:
-    return await rig.ask(lambda token: m.FindOutputs(token, str(url), mark, [*parcels], **more))
+async def find(rig, url, *delivery_items: m.DeliveryItem, mark: str = "", **more) -> m.OrderDone:
+    return await rig.ask(
+        lambda token: m.FindOutputs(token, str(url), mark, [*delivery_items], **more)
+    )
 
 
 async def read_back(rig, url, outputs: dict[int, dict[str, bytes]], **more) -> m.OrderDone:

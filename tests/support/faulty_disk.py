@@ -1,4 +1,4 @@
-"""A disk that loses writes or hangs, for a warden to import before it forks any shepherd."""
+"""A disk that loses writes or hangs, for a supervisor to import before it forks any runner."""
 
 import ctypes
 import errno
@@ -11,13 +11,13 @@ from carousel.worker import writeback
 NOTES = "FAULTY_DISK"  # the variable that names a folder: `fault` says what goes wrong there
 
 
-def restart_warden(bench, monkeypatch, notes):
+def restart_supervisor(bench, monkeypatch, notes):
     notes.mkdir()
     monkeypatch.setenv(NOTES, str(notes))
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
     processes = bench.runner._processes
-    processes._warden.kill()
-    processes._warden.wait()
+    processes._supervisor.kill()
+    processes._supervisor.wait()
     processes._arguments.append(__name__)
 
 

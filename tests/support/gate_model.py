@@ -28,12 +28,12 @@ from msgspec.structs import replace
 from carousel.consensus import rules
 from carousel.consensus.frames import Head
 from carousel.consensus.rules import Disk, Roster
-from carousel.consensus.witness import Ask, Testimony, hear
+from carousel.consensus.witness import Ask, WitnessReply, hear
 
 WIPED, AS_INIT_MADE_IT = Disk(), Disk(founder=True)
-BLANK = Testimony("", False, 0, None)
+BLANK = WitnessReply("", False, 0, None)
 Disks = tuple[tuple[int, Disk], ...]
-Heard = tuple[tuple[int, Testimony], ...]
+Heard = tuple[tuple[int, WitnessReply], ...]
 
 
 class Generation(NamedTuple):
@@ -51,7 +51,7 @@ class Generation(NamedTuple):
 class State(NamedTuple):
     disks: tuple[Disk, ...]  # the least that each holds, if it is sound
     votes_in: tuple[int, ...]  # each coordinator's generation, by its place in `generations`
-    witnesses: tuple[Testimony, ...]
+    witnesses: tuple[WitnessReply, ...]
     generations: tuple[Generation, ...]
     entries: int = 0
 
@@ -113,7 +113,7 @@ class Model:
         start = State(
             (Disk(head, generation=1),) * self.coordinators + (WIPED,) * more_disks,
             (0,) * self.coordinators + (-1,) * more_disks,
-            (Testimony("", True, 1, head),) * self.witnesses
+            (WitnessReply("", True, 1, head),) * self.witnesses
             + (BLANK,) * (last + 1 - self.witnesses),
             (Generation((head,), None, None, self.unsound),),
         )
@@ -204,7 +204,9 @@ class Model:
 
     def _possible_hearings(self, state: State, names: frozenset[str], least: int) -> list[Heard]:
         askings = _subsets(names, least)
-        return [heard for asked in askings for heard in self._possible_testimonies(state, asked)]
+        return [
+            heard for asked in askings for heard in self._possible_witness_replies(state, asked)
+        ]
 
     def _begin(
         self, state: State, roster: Roster, disks: Disks, heard: Heard
@@ -251,7 +253,7 @@ class Model:
         cases += [(everyone, rest), (sound, witnesses)] * (self.witnesses > 2 * self.rack)
         cases += [(sound, rest)] * (self.witnesses > 4 * self.rack)
         for present, asked in cases:
-            hearings = list(self._possible_testimonies(state, asked))
+            hearings = list(self._possible_witness_replies(state, asked))
             for disks, heard in product(self._possible_disks(state, present), hearings):
                 if obstacle := _obstacle(self, self.roster.digest, disks, heard):
                     raise Violation(f"{present} wait for {obstacle}")
@@ -267,8 +269,11 @@ class Model:
                     return
         raise Violation("all wait, whichever cluster.toml they have")
 
-    def _possible_testimonies(self, state: State, asked: tuple[int, ...]) -> Iterator[Heard]:
-        olds = {BLANK, *(Testimony("", False, head.generation, head) for head in state.committed())}
+    def _possible_witness_replies(self, state: State, asked: tuple[int, ...]) -> Iterator[Heard]:
+        olds = {
+            BLANK,
+            *(WitnessReply("", False, head.generation, head) for head in state.committed()),
+        }
         choices = [{state.witnesses[w], *(olds if w in self.unsound else ())} for w in asked]
         return (tuple(zip(asked, heard, strict=True)) for heard in product(*choices))
 
@@ -304,14 +309,14 @@ def _check_safety(state: State) -> None:
 def _obstacle(model: Model, digest: str, disks: Disks, heard: Heard) -> str | None:
     if not model.gate:
         return None
-    testimonies = {
+    witness_replies = {
         str(who): said if model.doubt_restarts else replace(said, current=True)
         for who, said in heard
     }
     roster = model.rosters[digest]
-    obstacle = rules.obstacle(roster, _named(disks), testimonies)
+    obstacle = rules.obstacle(roster, _named(disks), witness_replies)
     if len(roster.coordinators) == 1:
-        return obstacle or rules.lone_obstacle(roster, _freshest(disks), testimonies)
+        return obstacle or rules.lone_obstacle(roster, _freshest(disks), witness_replies)
     return obstacle
 
 
@@ -339,11 +344,11 @@ def _write(state: State, who: int, disk: Disk, place: int) -> State:
     return state._replace(disks=disks, votes_in=votes_in)
 
 
-def _testify(state: State, who: int, said: Testimony) -> State:
+def _testify(state: State, who: int, said: WitnessReply) -> State:
     return state._replace(witnesses=_put(state.witnesses, who, said))
 
 
-def _restart_witness(state: State, who: int, said: Testimony) -> State:
+def _restart_witness(state: State, who: int, said: WitnessReply) -> State:
     generations = tuple(one._replace(knows=one.knows - {who}) for one in state.generations)
     return _testify(state, who, said)._replace(generations=generations)
 

@@ -9,15 +9,16 @@ import msgspec
 import pytest
 from aiohttp import web
 
-from carousel import eventlog
+from carousel.common import eventlog
 from carousel.config import LibraryConfig, RestConfig
 from carousel.net.ports import free_port
 from carousel.protocol.tape import TapeReport
-from carousel.tape import backend, conditions, logs
+from carousel.tape import backend, logs
 from carousel.tape.gateway import record, turns
 from carousel.tape.rest import rehearsal, server
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
+from carousel.tape.simulator import conditions
 from tests.support.sites import PATIENCE_S, make_site
 from tests.support.tape import archive, rigged
 

@@ -1,6 +1,7 @@
 """A folder that behaves as an HSM does: a file that is not online is a stub of its size.
 
 While it has a file `queues`, a recall waits for `serve`, and cannot be cancelled.
+While it has a file `blocks`, the stage command waits, and the poll says `offline`.
 """
 
 import os
@@ -23,6 +24,7 @@ for path; do
         elif [ -e "$here/online/$name" ]; then echo online
         else echo offline; fi ;;
     stage)
+        while [ -e "$here/blocks" ]; do : > "$here/blocked/$$"; sleep 0.05; done
         if [ -e "$here/queues" ]; then touch "$here/waiting/$name"
         else cat "$here/tape/$name" 1<> "$path"; touch "$here/online/$name"; fi ;;
     release)
@@ -37,7 +39,7 @@ done
 class Hsm:
     def __init__(self, folder: Path, contents: dict[str, bytes]) -> None:
         self.folder, self.root = folder, folder / "root"
-        for name in ("root", "tape", "online", "waiting", "stuck"):
+        for name in ("root", "tape", "online", "waiting", "stuck", "blocked"):
             (folder / name).mkdir(parents=True)
         (folder / "calls").touch()
         (script := folder / "hsm").write_text(SCRIPT)
@@ -59,6 +61,10 @@ class Hsm:
 
     def waiting(self) -> list[str]:
         return sorted(os.listdir(self.folder / "waiting"))
+
+    def blocked(self) -> list[str]:
+        """Return the ids of the processes that have waited for `blocks` to go."""
+        return os.listdir(self.folder / "blocked")
 
     def serve(self) -> None:
         for name in self.waiting():

@@ -4,6 +4,7 @@ import base64
 import http.client
 import json
 import shutil
+import signal
 import subprocess
 import threading
 import urllib.error
@@ -14,7 +15,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from carousel import files
+from carousel.common import files
 from carousel.config import Site
 from carousel.net import ports, security
 from tests.support.sites import eventually
@@ -42,6 +43,14 @@ class Issuer:
             self._process.kill()
             self._process.wait()
             self._process = None
+
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        self._process.send_signal(signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            self._process.send_signal(signal.SIGCONT)
 
     def keys(self) -> bytes:
         with urllib.request.urlopen(f"{self.url}/jwks") as reply:

@@ -17,6 +17,7 @@ import typer
 from typer.testing import CliRunner
 
 from carousel.cli import recovery
+from carousel.common.waits import first
 from carousel.config import Site
 from carousel.consensus import frames, rules, witness
 from carousel.consensus.binary import find_etcd
@@ -27,7 +28,6 @@ from carousel.consensus.interface import BACKUP_PATH, Checkpoint, Entry, Lost, R
 from carousel.consensus.open import bootstrap, open_log
 from carousel.consensus.peers import Peers, poll
 from carousel.net import http
-from carousel.waits import first
 from tests.support.sites import make_site, until
 
 needs_etcd = pytest.mark.skipif(find_etcd() is None, reason="etcd is not installed")
@@ -305,7 +305,7 @@ async def all_marking(cluster: Rig) -> None:
     """Return once every witness has taken a mark since it started."""
     count = len(cluster.witnesses)
     async with Peers(cluster.site) as peers, asyncio.timeout(PATIENCE_S):
-        while sum(it.current for it in (await peers.testimonies()).values()) < count:
+        while sum(it.current for it in (await peers.witness_replies()).values()) < count:
             await asyncio.sleep(0.05)
 
 

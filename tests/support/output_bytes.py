@@ -2,8 +2,8 @@
 
 import random
 
+from carousel.common.streams import CHUNK_BYTES
 from carousel.protocol.storage import OutputKey
-from carousel.streams import CHUNK_BYTES
 
 SMALL = random.Random(1).randbytes(1_000)
 LARGE = random.Random(2).randbytes(CHUNK_BYTES + 17)

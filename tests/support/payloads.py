@@ -9,9 +9,9 @@ from pathlib import Path
 from carousel.errors import NotFound
 from carousel.protocol.commands import MAY_FAIL
 from carousel.protocol.worker import Attempt, Input, OutputFile, Payload, Receipt, Resources
-from carousel.storage.client import Stored
-from carousel.storage.lookout import Lookout
-from carousel.storage.wire import Reply
+from carousel.transfer.client import Stored
+from carousel.transfer.node_health import NodeHealthMonitor
+from carousel.transfer.wire import Reply
 
 
 def payload(*command: str, campaign: int = 0, **fields) -> Payload:
@@ -34,8 +34,10 @@ def alive(pid: int) -> bool:
 class MemoryStorage:
     def __init__(self) -> None:
         self.copies: dict[int, bytes] = {}
-        self.on_cramped: list = []
-        self.lookout = Lookout(lambda node: asyncio.sleep(0), lambda *_: asyncio.sleep(0, False))
+        self.on_short_of_room: list = []
+        self.node_health = NodeHealthMonitor(
+            lambda node: asyncio.sleep(0), lambda *_: asyncio.sleep(0, False)
+        )
         self.fetches: Counter[int] = Counter()
         self.lost_writes = 0  # the worker's disk has zeros for so many of the first fetches
         self.outputs: dict[int, dict[str, bytes]] = {}

@@ -47,16 +47,16 @@ class Place:
         return m.OrderDone(order.token, **failure)
 
     def deliver(
-        self, order: m.DeliverOutputs, parcel: m.Parcel, answer: m.OutputsDelivered
+        self, order: m.DeliverOutputs, delivery_item: m.DeliveryItem, answer: m.OutputsDelivered
     ) -> None:
-        attempt, parcel = parcel.key.attempt, replace(parcel, files=ONE_FILE)
+        attempt, delivery_item = delivery_item.key.attempt, replace(delivery_item, files=ONE_FILE)
         tapes = {route.url: route.on_tape for route in order.routes} | {"": order.on_tape}
-        written = filter(None, (parcel.templates[0], parcel.detour))
-        templates = written if parcel.holders else parcel.templates
-        for named, template in product(parcel.namings(), templates):
+        written = filter(None, (delivery_item.templates[0], delivery_item.detour))
+        templates = written if delivery_item.holders else delivery_item.templates
+        for named, template in product(delivery_item.namings(), templates):
             (path,) = paths.paths_of(named, template)
             copies = {_at(url, path): tapes[url] for url in paths.shares(["out"], order.routes)}
-            for copy in copies if parcel.holders else ():
+            for copy in copies if delivery_item.holders else ():
                 self.files.setdefault(copy, attempt)
             if all(self.files.get(copy) == attempt for copy in copies):
                 if waiting := {copy for copy, tape in copies.items() if tape} - self.taped:
@@ -65,28 +65,28 @@ class Place:
                 else:
                     answer.arrived.append(m.Arrival(attempt, template, [], named.dataset))
                 return
-        if parcel.holders:
+        if delivery_item.holders:
             answer.refused.append(m.Refusal(attempt, "in the way"))
         else:
             answer.absent.append(attempt)
 
-    def shows(self, order: m.FindOutputs, parcel: m.Parcel) -> bool:
+    def shows(self, order: m.FindOutputs, delivery_item: m.DeliveryItem) -> bool:
         """As a node does, it takes any output's file at the path for this one's."""
         tapes = {route.url: route.on_tape for route in order.routes} | {"": order.on_tape}
 
         def has(url: str, path: str) -> bool:
             return _at(url, path) in self.files and (_at(url, path) in self.taped or not tapes[url])
 
-        ways = product(replace(parcel, files=ONE_FILE).namings(), parcel.templates)
+        ways = product(replace(delivery_item, files=ONE_FILE).namings(), delivery_item.templates)
         urls = paths.shares(["out"], order.routes)
         return any(all(has(url, *paths.paths_of(*way)) for url in urls) for way in ways)
 
-    def gives(self, order: m.ReadBackOutputs, parcel: m.Parcel) -> bool:
+    def gives(self, order: m.ReadBackOutputs, delivery_item: m.DeliveryItem) -> bool:
         """Tell whether one of the order's places has the output's file, with its content."""
-        ways = product(replace(parcel, files=ONE_FILE).namings(), parcel.templates)
+        ways = product(replace(delivery_item, files=ONE_FILE).namings(), delivery_item.templates)
         copies = product(paths.shares(["out"], order.routes), ways)
         found = (self.files.get(_at(url, *paths.paths_of(*way))) for url, way in copies)
-        return parcel.key.attempt in found
+        return delivery_item.key.attempt in found
 
     def _remove(self, doomed: m.DoomedPath) -> None:
         """Any of an output's files stands for its ONE_FILE, and so does the lack of any."""
@@ -140,9 +140,13 @@ class Place:
             answer.numbers = [answer.through] * len(answer.entries)
             answer.intent = answer.through in folder.keys() - written.keys()
         elif isinstance(order, m.FindOutputs):
-            answer.found = [self.shows(order, parcel) for parcel in order.parcels]
+            answer.found = [
+                self.shows(order, delivery_item) for delivery_item in order.delivery_items
+            ]
         elif isinstance(order, m.ReadBackOutputs):
-            answer.found = [self.gives(order, parcel) for parcel in order.parcels]
+            answer.found = [
+                self.gives(order, delivery_item) for delivery_item in order.delivery_items
+            ]
         elif isinstance(order, m.RemoveFiles):
             for doomed in order.paths:
                 self._remove(doomed)

@@ -3,9 +3,9 @@
 import asyncio
 from collections import defaultdict
 
-from carousel import eventlog
+from carousel.common import eventlog
 from carousel.protocol.worker import Assign, Receipt, Report, Resources
-from carousel.storage.client import Stored
+from carousel.transfer.client import Stored
 from carousel.worker.job import Output
 from carousel.worker.node import Offer, Worker
 from tests.support.payloads import MemoryStorage, attempt, payload

@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from carousel.streams import CHUNK_BYTES
+from carousel.common.streams import CHUNK_BYTES
 
 SMALL = random.Random(1).randbytes(1_000)
 LARGE = random.Random(2).randbytes(2 * CHUNK_BYTES + 17)

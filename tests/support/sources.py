@@ -5,8 +5,8 @@ import contextlib
 from collections.abc import AsyncIterable
 
 from carousel.protocol.tape import Read
-from carousel.storage import wire
-from carousel.storage.client import SMALL_BYTES, Source, StorageClient
+from carousel.transfer import wire
+from carousel.transfer.client import SMALL_BYTES, Source, StorageClient
 
 
 def source(url: str, **headers: str) -> Source:

@@ -11,17 +11,17 @@ from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
 
-from carousel import eventlog
+from carousel.common import eventlog
 from carousel.config import Site
-from carousel.net import errands
+from carousel.net import transfer_pool
 from carousel.net.line import Line
 from carousel.protocol import storage as m
 from carousel.protocol.listing import staged_in
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Input
 from carousel.storage import node
-from carousel.storage.client import StorageClient
 from carousel.storage.output_index import Layout
+from carousel.transfer.client import StorageClient
 from tests.support.sites import FakeLeader, fake_leader, until
 from tests.support.sources import Tape
 
@@ -158,7 +158,7 @@ def fail_to_send_files(spell) -> None:
     def fail(*_):
         raise OSError(errno.EIO, "Input/output error")
 
-    spell.setattr(errands, "NATIVE", False)
+    spell.setattr(transfer_pool, "NATIVE", False)
     spell.setattr(Line, "send_file", fail)
 
 

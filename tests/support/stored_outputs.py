@@ -13,14 +13,14 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.durations import Durations
 from carousel.core.engine import Engine
 from carousel.core.interface import Commit, Lookup, Settings
-from carousel.core.outputs import reconcile
+from carousel.core.outputs.replicas import reconcile
 from carousel.net import http, wire
 from carousel.net.hub import LINK_ROLES, Hub
 from carousel.protocol import storage as m
 from carousel.protocol.commands import CampaignSpec, ChangeNode
 from carousel.protocol.worker import Report, Resources, Result, WorkerHello
 from carousel.storage.output_index import Layout, OutputIndex
-from carousel.storage.wire import SMALL_BYTES
+from carousel.transfer.wire import SMALL_BYTES
 from tests.support.core import Obliging, inventory, outbox_to, task_table
 from tests.support.sites import make_site, running, until
 from tests.support.storage import Nodes

@@ -17,8 +17,9 @@ from carousel.protocol.storage import Barrier, BarrierPassed, SetShare, Staged, 
 from carousel.protocol.tape import Read, ReadFailure, Recall, TapeHello, TapeReport
 from carousel.protocol.worker import Input
 from carousel.storage import node
-from carousel.storage.client import StorageClient
-from carousel.tape import journal, recipe, service, synthetic
+from carousel.tape import journal, service
+from carousel.tape.simulator import recipe, synthetic
+from carousel.transfer.client import StorageClient
 from tests.support.sites import FakeLeader, fake_leader, running, until
 
 

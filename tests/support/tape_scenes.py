@@ -10,8 +10,8 @@ import polars as pl
 from aiohttp import web
 
 from carousel.client import Client
+from carousel.common.eventlog import EventLog
 from carousel.config import LibraryConfig, RestConfig
-from carousel.eventlog import EventLog
 from carousel.net.ports import free_port
 from carousel.tape.gateway import record
 from carousel.tape.rest import rehearsal, server

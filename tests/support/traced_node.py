@@ -10,9 +10,9 @@ from pathlib import Path
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from carousel.net.errands import NATIVE_BYTES
+from carousel.net.transfer_pool import NATIVE_BYTES
 from carousel.protocol.storage import OutputKey
-from carousel.storage.wire import SMALL_BYTES
+from carousel.transfer.wire import SMALL_BYTES
 from tests.support.sites import make_site
 from tests.support.sources import source
 from tests.support.storage import read_of, rig_of

@@ -22,7 +22,7 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import padding, rsa
 
-from carousel import files
+from carousel.common import files
 from carousel.consensus import die_with_parent
 from carousel.net.ports import free_port
 from tests.support.sites import eventually

@@ -16,14 +16,14 @@ from carousel.cli import library
 from carousel.config import LibraryConfig
 from carousel.errors import Conflict
 from carousel.inputs import inventory
-from carousel.tape.cartridge import Cartridge, Shelf
-from carousel.tape.ingest import ingest
+from carousel.tape.simulator.cartridge import Cartridge, Shelf
+from carousel.tape.simulator.ingest import ingest
 from tests.support.sites import make_site
 
 KILLED_AT_A_LINK = """
 import itertools, os, pathlib, sys
 from carousel.config import LibraryConfig
-from carousel.tape.ingest import ingest
+from carousel.tape.simulator.ingest import ingest
 link, count = os.link, itertools.count()
 os.link = lambda *paths: os._exit(9) if next(count) == int(sys.argv[1]) else link(*paths)
 ingest(pathlib.Path("raw"), pathlib.Path("cluster"), LibraryConfig(), cartridge_bytes=1)
@@ -109,7 +109,7 @@ def test_a_killed_ingest_does_not_answer_for_other_files(shelf, tmp_path, rename
 KILLED_IN_CLEANING_UP = """
 import os, pathlib, shutil
 from carousel.config import LibraryConfig
-from carousel.tape.ingest import ingest
+from carousel.tape.simulator.ingest import ingest
 shutil.rmtree = lambda drafts, **_: (os.unlink(f"{drafts}/listing"), os._exit(9))
 ingest(pathlib.Path("raw"), pathlib.Path("cluster"), LibraryConfig(), cartridge_bytes=1)
 """

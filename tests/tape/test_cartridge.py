@@ -11,9 +11,9 @@ import pytest
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, Conflict, Corrupt, VersionMismatch
 from carousel.inputs import inventory
-from carousel.tape import cartridge, recipe, synthetic
-from carousel.tape.cartridge import Shelf
-from carousel.tape.ingest import ingest
+from carousel.tape.simulator import cartridge, recipe, synthetic
+from carousel.tape.simulator.cartridge import Shelf
+from carousel.tape.simulator.ingest import ingest
 from tests.support.sites import make_site
 from tests.support.tape import archive
 

@@ -11,9 +11,9 @@ import pytest
 
 from carousel.config import CommandsConfig, Site
 from carousel.storage import mounted
-from carousel.storage.client import SourceBroke
-from carousel.tape.commands import CommandsAdapter
 from carousel.tape.gateway.adapter import NotDone, Refused
+from carousel.tape.sites.commands import CommandsAdapter
+from carousel.transfer.wire import SourceBroke
 from tests.support import site_jobs
 from tests.support.sites import PATIENCE_S, eventually, make_site, until
 

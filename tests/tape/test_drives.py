@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from carousel.config import LibraryConfig
 from carousel.protocol.tape import Read, ReadFailure, Recall, TapeReport
 from carousel.tape.drives import Drives
-from carousel.tape.machine import timing_of
+from carousel.tape.simulator.machine import timing_of
 from tests.support.tape import violations
 
 CONFIG = LibraryConfig(drives=2, drive_bytes_per_s=10, locate_bytes_per_s=100)

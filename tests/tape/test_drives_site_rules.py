@@ -8,7 +8,7 @@ from carousel.protocol.read_order import read_order
 from carousel.protocol.tape import Read, Recall
 from carousel.protocol.travel import travel_s, visit_s
 from carousel.tape.drives import Drives
-from carousel.tape.machine import timing_of
+from carousel.tape.simulator.machine import timing_of
 
 GB = 10**9
 LTO7 = LibraryConfig(wraps=112, cartridge_bytes=6_000 * GB)

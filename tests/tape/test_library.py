@@ -11,15 +11,16 @@ import polars as pl
 import pytest
 from yarl import URL
 
-from carousel import eventlog, pages
+from carousel.common import eventlog, pages
 from carousel.config import LibraryConfig, Listener
 from carousel.net.ports import free_port
 from carousel.protocol.storage import Address, Directory
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
 from carousel.site import credentials
-from carousel.storage import pipe, ranges
-from carousel.tape import conditions, courier, library, recipe, server
-from carousel.tape.cartridge import CHUNK_BYTES, Shelf
+from carousel.tape import copy_sender
+from carousel.tape.simulator import conditions, library, recipe, server
+from carousel.tape.simulator.cartridge import CHUNK_BYTES, Shelf
+from carousel.transfer import pipe, ranges
 from tests.support.clusters import Shell
 from tests.support.sites import fake_leader, make_site, paused_node, running, until
 from tests.support.tape import Rig, archive, rigged, storage, violations
@@ -70,13 +71,13 @@ async def test_a_stalled_process_catches_up_without_drift(tmp_path):
 async def test_a_slow_receiver_delays_the_drive(tmp_path, monkeypatch):
     monkeypatch.setattr(library, "DRIVE_BUFFER_BYTES", CHUNK_BYTES)
     monkeypatch.setattr(library, "LEAST_BUFFER_FILES", 1)
-    deliver = courier.Courier.deliver
+    deliver = copy_sender.CopySender.deliver
 
     async def slowly(self, read, data):
         await asyncio.sleep(0.3)
         return await deliver(self, read, data)
 
-    monkeypatch.setattr(courier.Courier, "deliver", slowly)
+    monkeypatch.setattr(copy_sender.CopySender, "deliver", slowly)
     async with rigged(*prepare(tmp_path, [LARGE, LARGE])) as rig, rig.tape():
         await rig.check_bytes(rig.recall(1, "T0"))
     mounts, reads = rig.trace()
@@ -184,7 +185,7 @@ async def test_what_cannot_be_read_is_named(tmp_path):
 
 
 async def test_nothing_is_read_for_a_node_known_to_be_down(tmp_path, monkeypatch):
-    monkeypatch.setattr(courier, "PATIENCE_S", 0)
+    monkeypatch.setattr(copy_sender, "PATIENCE_S", 0)
     async with rigged(*prepare(tmp_path, [SMALL])) as rig, rig.tape():
         for visit in (1, 2):
             assert await rig.outcomes(rig.recall(visit, "T0", rig.reads("T0", "s2"))) == ["node"]
@@ -192,7 +193,7 @@ async def test_nothing_is_read_for_a_node_known_to_be_down(tmp_path, monkeypatch
 
 
 async def test_a_node_that_restarts_costs_no_second_read(tmp_path, monkeypatch):
-    monkeypatch.setattr(courier, "PATIENCE_S", 60)
+    monkeypatch.setattr(copy_sender, "PATIENCE_S", 60)
     site, files = prepare(tmp_path)
     async with fake_leader(site) as leader:
         rig = Rig(site, files, leader)

@@ -13,10 +13,10 @@ from aiohttp.test_utils import RawTestServer
 
 from carousel.config import S3Config
 from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
-from carousel.storage.client import SourceBroke
 from carousel.tape.gateway.adapter import NotDone, Refused
 from carousel.tape.gateway.check import check
-from carousel.tape.s3 import S3Adapter
+from carousel.tape.sites.s3 import S3Adapter
+from carousel.transfer.wire import SourceBroke
 from tests.support import site_jobs
 from tests.support.s3_servers import BUCKET, KEY, SECRET, Server
 from tests.support.sites import eventually

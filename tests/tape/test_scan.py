@@ -11,8 +11,8 @@ import polars as pl
 import pytest
 from aiohttp import web
 
-from carousel.backoff import Backoff
 from carousel.client import AsyncClient, scanning
+from carousel.common.backoff import Backoff
 from carousel.config import CommandsConfig, RestConfig, S3Config, XrootdConfig
 from carousel.errors import BadInput, Unavailable
 from carousel.net.ports import free_port
@@ -113,7 +113,7 @@ async def test_a_folder_is_listed_without_the_cluster_or_what_cannot_be_read(tmp
     done, rows = await scanned(tmp_path, CommandsConfig, odd, root=str(odd))
     assert sorted(rows["file"]) == ["/a"]
     assert (done.skipped_count, done.unlisted_folders) == (7, 0)
-    with pytest.raises(BadInput, match="is in no library"):
+    with pytest.raises(BadInput, match=r"is in no library.*Scan .*, or a folder inside"):
         await scanned(tmp_path, CommandsConfig, tmp_path, root=str(odd))
 
 

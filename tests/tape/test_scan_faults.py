@@ -11,12 +11,13 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
-from carousel.backoff import Backoff
 from carousel.client import AsyncClient
+from carousel.common.backoff import Backoff
 from carousel.config import CommandsConfig, RestConfig, S3Config
 from carousel.net.ports import free_port
 from carousel.site import init
-from carousel.tape import folders, scan
+from carousel.tape import scan
+from carousel.tape.sites import folders
 from tests.support import s3_servers
 from tests.support.sites import make_site
 

@@ -8,9 +8,9 @@ import time
 import polars as pl
 import pytest
 
-from carousel.tape import conditions
 from carousel.tape.rest import schema
 from carousel.tape.rest.dialects import DIALECTS
+from carousel.tape.simulator import conditions
 from tests.support.tape_scenes import FILES, POLL_S, downloads, scene
 
 

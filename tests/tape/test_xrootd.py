@@ -14,17 +14,18 @@ import sys
 import polars as pl
 import pytest
 
-from carousel.backoff import Backoff
 from carousel.client import AsyncClient
+from carousel.common.backoff import Backoff
 from carousel.config import XrootdConfig
 from carousel.consensus import die_with_parent
 from carousel.errors import BadInput
 from carousel.net.ports import free_port
 from carousel.storage.xrootd.client import Client
-from carousel.tape import scan, xrootd
+from carousel.tape import scan
 from carousel.tape.gateway.adapter import NotDone, Refused, ReplyLost
 from carousel.tape.gateway.door import Door
-from carousel.tape.xrootd import XrootdAdapter
+from carousel.tape.sites import xrootd
+from carousel.tape.sites.xrootd import XrootdAdapter
 from tests.support import site_jobs, xrootd_tape
 from tests.support.sites import PATIENCE_S, eventually, make_site, until
 
@@ -403,7 +404,7 @@ async def test_a_file_that_the_server_has_yet_to_begin_on_is_not_dropped(tmp_pat
         return b"1" if verb != "query" else json.dumps({"responses": [file]}).encode()
 
     monkeypatch.setattr(XrootdAdapter, "_call", call)
-    monkeypatch.setattr("carousel.tape.xrootd.TAKE_UP_S", 0)
+    monkeypatch.setattr("carousel.tape.sites.xrootd.TAKE_UP_S", 0)
     async with contextlib.aclosing(XrootdAdapter(config_for(1), tmp_path)) as it:
         request = await it.stage(["/a"])
         for begun, state in [(False, "unlisted"), (True, "waiting"), (False, "dropped")]:

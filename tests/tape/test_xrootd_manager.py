@@ -18,7 +18,7 @@ from carousel.errors import BadInput
 from carousel.net.ports import free_port
 from carousel.tape import scan
 from carousel.tape.gateway.adapter import Refused
-from carousel.tape.xrootd import XrootdAdapter
+from carousel.tape.sites.xrootd import XrootdAdapter
 from tests.support.sites import eventually, make_site
 
 CMSD = Path(shutil.which("xrootd") or "xrootd").resolve().with_name("cmsd")

@@ -97,8 +97,10 @@ class Approvals(Lineages):
         if any(isinstance(it, r.Approved) for it in ready.records):
             self._approving.add(epoch)
         for _, order in ready.sends if self.on_trial and epoch not in self._approving else ():
-            for parcel in order.parcels if isinstance(order, DeliverOutputs) else ():
-                require(parcel.key.campaign not in self.members, "delivered before approval", "")
+            for delivery_item in order.delivery_items if isinstance(order, DeliverOutputs) else ():
+                require(
+                    delivery_item.key.campaign not in self.members, "delivered before approval", ""
+                )
 
 
 class ApprovalTrial(ProductionTrial):

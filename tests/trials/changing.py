@@ -143,4 +143,4 @@ class ChangingTrial(Trial):
         blob, batch = f"correction {next(self._corrections)}", FileBatch(table)
         self.council.log.blobs[blob], self.checker.books.corrected[blob] = batch, ids
         term.engine.add_files(self.clock.now, 0, None, None, (blob, batch))
-        term.stir()
+        term.mark_dirty()

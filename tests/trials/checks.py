@@ -67,6 +67,7 @@ class Checker(Observer):
         # file and the node. And the copies that were condemned while it had another within reach.
         self._told: defaultdict[int, dict[int, tuple[int, str]]] = defaultdict(dict)
         self._spares: set[int] = set()
+        self._were_mirrors: set[int] = set()
         self._inputs: dict[int, list[int]] = {}  # the copies given to each attempt
         self._runs: dict[int, Run] = {}
         self._unsettled: dict[int, Run] = {}
@@ -83,7 +84,7 @@ class Checker(Observer):
     def promoted(self, node: StorageNode, copy: Copy, now: float) -> None:
         """A mirror is an ordinary copy now. The log's lists of the copies never had it."""
         self.admitted(node, copy, now)
-        self._stays[copy.copy].returned = True
+        self._were_mirrors.add(copy.copy)
 
     def resurrected(self, node: StorageNode, copy: Copy, was_gone: bool) -> None:
         """A disk's past has brought back a copy."""
@@ -274,7 +275,8 @@ class Checker(Observer):
 
     def _check_census(self, stay: _Stay) -> None:
         number, books = stay.copy.copy, self.books
-        if books.recorded_as_gone(number) and number in stay.node.staged:
+        is_listed = number not in self._were_mirrors
+        if is_listed and books.recorded_as_gone(number) and number in stay.node.staged:
             untrue = not stay.returned and number >= books.floors[stay.node.name]
             require(not untrue, "false census", f"{stay.copy} has never left {stay.node.name}")
 

@@ -20,7 +20,7 @@ class KeptClaims(Lineages):
 
     def __init__(self, site: RandomSite) -> None:
         super().__init__(site)
-        self._riders, self._unclaimed, self._decided = set[Task](), set[Task](), set[Task]()
+        self._early_tasks, self._unclaimed, self._decided = set[Task](), set[Task](), set[Task]()
         self.followers.append(self._judge)
 
     def _judge(self, record: r.Record) -> None:
@@ -33,11 +33,13 @@ class KeptClaims(Lineages):
         tasks = {(record.campaign, row) for row in r.unpack(record.tasks).tolist()}
         match record:
             case r.OutputsFlagged(flags=TaskFlag.RIDES):
-                self._riders |= tasks
-                self.seen["riders of a redo" if account.declared.root else "riders of a step"] += 1
+                self._early_tasks |= tasks
+                self.seen[
+                    "early tasks of a redo" if account.declared.root else "early tasks of a step"
+                ] += 1
             case r.OutputsUnflagged(flags=TaskFlag.RIDES):
-                self._riders -= tasks
-                self.seen["riders let in"] += 1
+                self._early_tasks -= tasks
+                self.seen["early tasks let in"] += 1
             case r.TasksChanged() if record.state in CLAIMING:
                 self._unclaimed -= tasks
                 self._decided -= tasks
@@ -45,11 +47,11 @@ class KeptClaims(Lineages):
                 if record.cause != r.Cause.PARENT:
                     self._decided |= tasks
                 elif account.phase == Phase.ACTIVE:
-                    self.seen["riders queued again"] += bool(tasks & self._riders)
-                    for _, row in tasks - self._riders - self._unclaimed:
+                    self.seen["early tasks queued again"] += bool(tasks & self._early_tasks)
+                    for _, row in tasks - self._early_tasks - self._unclaimed:
                         what = f"task {row} of {account.declared.spec.name}"
                         require(self._has_a_cause(account, row), "claims withdrawn unasked", what)
-                self._riders -= tasks
+                self._early_tasks -= tasks
                 self._unclaimed |= tasks
 
     def _has_a_cause(self, step: Account, row: int) -> bool:

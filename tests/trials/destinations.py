@@ -105,7 +105,7 @@ class Destinations:
     def receive(self, node: StorageNode, order: m.Order) -> None:
         if isinstance(order, m.DeliverOutputs):
             answer = m.OutputsDelivered(order.token, [])
-            self._next(node, node.peer, order, answer, list(order.parcels))
+            self._next(node, node.peer, order, answer, list(order.delivery_items))
         elif isinstance(order, m.RemoveFiles) and self.treacherous:
             self._lose_successors(order)
             delay_s = self._rng.choice([1, 1, 30, 300]) * self._rng.random()
@@ -160,7 +160,7 @@ class Destinations:
         else:
             node.send(answer := self._land(order))
             if isinstance(order, m.ReadBackOutputs):
-                keys = [it.key for it in compress(order.parcels, answer.found)]
+                keys = [it.key for it in compress(order.delivery_items, answer.found)]
                 node.outputs |= {key.attempt: key for key in keys}
                 self._checker.seen["outputs read back"] += len(keys)
 
@@ -174,7 +174,9 @@ class Destinations:
         if refusal := place.refusal(order):
             return refusal
         if isinstance(order, m.FindOutputs):
-            self._seen |= {it.key.attempt for it in order.parcels} & set(place.files.values())
+            self._seen |= {it.key.attempt for it in order.delivery_items} & set(
+                place.files.values()
+            )
         for it in order.paths if isinstance(order, m.RemoveFiles) else ():
             what = f"attempt {it.attempt}"
             require(it.output_id in place.tombstones, "removed with no tombstone", what)
@@ -193,15 +195,15 @@ class Destinations:
         peer: int,
         order: m.DeliverOutputs,
         answer: m.OutputsDelivered,
-        parcels: list[m.Parcel],
+        delivery_items: list[m.DeliveryItem],
     ) -> None:
-        """A parcel at a time, for as long as the connection lasts that brought the order. The one
+        """An item at a time, for as long as the connection lasts that brought the order. The one
         that was under way at its end may land much later.
         """
 
         def write() -> None:
             if node.peer != peer:
-                late = partial(self._write, node, order, parcels.pop(), answer)
+                late = partial(self._write, node, order, delivery_items.pop(), answer)
                 self._clock.after(self._rng.expovariate(1 / LATE_S), late)
                 return
             if (order.url, node.name) in self.down:
@@ -209,10 +211,10 @@ class Destinations:
             elif refusal := self.places[order.url].refusal(order):
                 answer.outage, answer.replaced = refusal.outage, refusal.replaced
             else:
-                self._write(node, order, parcels.pop(), answer)
-            self._next(node, peer, order, answer, parcels)
+                self._write(node, order, delivery_items.pop(), answer)
+            self._next(node, peer, order, answer, delivery_items)
 
-        if parcels and not answer.outage:
+        if delivery_items and not answer.outage:
             self._clock.after(self._delay_s(), write)
         else:
             node.send(answer)
@@ -221,18 +223,18 @@ class Destinations:
         self,
         node: StorageNode,
         order: m.DeliverOutputs,
-        parcel: m.Parcel,
+        delivery_item: m.DeliveryItem,
         answer: m.OutputsDelivered,
     ) -> None:
         if self.places[order.url].refusal(order):
             return
-        if parcel.holders and parcel.key.attempt not in node.outputs:
-            answer.absent.append(parcel.key.attempt)
+        if delivery_item.holders and delivery_item.key.attempt not in node.outputs:
+            answer.absent.append(delivery_item.key.attempt)
             return
         refused = len(answer.refused)
         self.places[order.url].archive(self._rng)
-        self.places[order.url].deliver(order, parcel, answer)
-        self._checker.seen["waits for tape"] += parcel.key.attempt in answer.archiving
+        self.places[order.url].deliver(order, delivery_item, answer)
+        self._checker.seen["waits for tape"] += delivery_item.key.attempt in answer.archiving
         self._checker.seen["deliveries refused"] += len(answer.refused) - refused
 
     def durable(self, record: r.Record) -> None:

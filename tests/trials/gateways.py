@@ -21,12 +21,12 @@ from unittest import mock
 
 import aiohttp
 
+from carousel.common.eventlog import EventLog
 from carousel.config import RestConfig
-from carousel.eventlog import EventLog
 from carousel.protocol.tape import Read, Recall
-from carousel.storage.client import SourceBroke
 from carousel.tape.gateway import calls, gateway, holds, record, turns
 from carousel.tape.rest.adapter import RestAdapter
+from carousel.transfer.wire import SourceBroke
 
 HOUR_S = 3_600
 TROUBLE_S, CALM_S = 6 * HOUR_S, 48 * HOUR_S

@@ -120,9 +120,9 @@ class Term:
             for whole in self._greetings.add(peer, message):
                 self._council.checker.heard(self.epoch, peer, whole)
             self.engine.receive(self._clock.now, peer, [message])
-        self.stir()
+        self.mark_dirty()
 
-    def stir(self) -> None:
+    def mark_dirty(self) -> None:
         self.wake_s = min(self.wake_s, self._clock.now + self._council.batch_s)
 
     def step(self) -> None:
@@ -157,7 +157,7 @@ class Term:
     def _finish(self, job: Job) -> None:
         if self.alive:
             self.engine.job_done(self._clock.now, job, job.work())
-            self.stir()
+            self.mark_dirty()
 
     def _begin_append(self) -> None:
         if self._outbox.append_due and self._in_flight is None:

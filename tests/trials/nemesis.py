@@ -265,7 +265,7 @@ class Nemesis:
         term = self._council.leader
         if term and node.incarnation == incarnation:
             term.engine.command(self._clock.now, 0, ChangeNode(node=node.name, verb="destroyed"))
-            term.stir()
+            term.mark_dirty()
 
     def _back_up(self) -> None:
         self._council.log.checkpoint()

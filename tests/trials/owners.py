@@ -66,7 +66,7 @@ class Owners:
                 if call.epoch != term.epoch:
                     call.epoch = term.epoch
                     call.make(term, request)
-                    term.stir()
+                    term.mark_dirty()
 
     def answered(self, request: int, answer: Answer) -> None:
         if request:
@@ -116,7 +116,7 @@ class Owners:
             batch = FileBatch(table.append_column("cartridge", pa.repeat(label, len(ids))))
             council.log.blobs[label] = batch
             term.engine.add_files(council.clock.now, 0, None, (label, batch))
-            term.stir()
+            term.mark_dirty()
 
     def command(self, council: Council, command: c.Command, tasks: list[int] | None = None) -> None:
         asked_s, asked_at = council.clock.now, self.meanings.position

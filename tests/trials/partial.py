@@ -92,8 +92,11 @@ class Obstructions:
 
     def on_duty(self, library: str) -> TapeService:
         relief = self._council.terms[-1].engine.context.catalog.site.reliefs.get(library)
-        crew = [tape for tape in self._nodes.tapes if tape.library == library]
-        return next((tape for tape in crew if relief and tape.name == relief.service), crew[0])
+        services = [tape for tape in self._nodes.tapes if tape.library == library]
+        return next(
+            (tape for tape in services if relief and tape.name == relief.service),
+            services[0],
+        )
 
     def time_relief(self, tape: TapeService) -> None:
         """Call it just before the service is struck."""

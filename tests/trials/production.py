@@ -424,8 +424,10 @@ class ProductionTrial(Trial):
     def _note_refusals(self, epoch: int, ready: Ready, _: bool) -> None:
         """The log does not say who has been found to lack room, so the leader is asked."""
         scheduler = next(it for it in self.council.terms if it.epoch == epoch).engine.scheduler
-        entrance, queues = scheduler.entrance, scheduler.queues.all
-        now = {n for n in entrance.retried if entrance.lacks_room(queues[n])} | entrance.left_out
+        admissions, queues = scheduler.admissions, scheduler.queues.all
+        now = {
+            n for n in admissions.retried if admissions.lacks_room(queues[n])
+        } | admissions.left_out
         either, self._refusals[epoch] = now | self._refusals.get(epoch, set()), now
         for record in ready.records:
             for result in record.results if isinstance(record, r.Committed) else ():
@@ -593,7 +595,7 @@ class ProductionTrial(Trial):
             def declare() -> None:
                 if term.alive:
                     engine.redo(self.clock.now, request, redo, parts, blob, batch)
-                    term.stir()
+                    term.mark_dirty()
 
             self.clock.after(self._rng.choice([1, 20]) * self.council.delay_s(), declare)
 
@@ -611,7 +613,7 @@ class ProductionTrial(Trial):
             campaign = leader.engine.context.catalog.campaign(row.name)
             rows = np.flatnonzero(campaign.state == TaskState.UNREADABLE).tolist()
             if campaign.step and campaign.reads_tape:  # its others must come back by themselves
-                reader = leader.engine.scheduler.production.readers[campaign.id]
+                reader = leader.engine.scheduler.step_manager.readers[campaign.id]
                 rows = reader.follower.hopeless().tolist()
             if cure := next((x for x in row.why.commands if "--optional-files" in x), None):
                 _, _, step, *options = shlex.split(cure)

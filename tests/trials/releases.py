@@ -139,7 +139,7 @@ class Releases:
     ) -> None:
         if term.alive:
             term.engine.redo(self._council.clock.now, request, redo, parts, blob, batch)
-            term.stir()
+            term.mark_dirty()
 
     def _delete(self, command: c.DeleteOutputs) -> None:
         meanings, books = self._meanings, self._books

@@ -6,7 +6,7 @@ import pytest
 
 from carousel.core.campaigns import trials
 from carousel.core.campaigns.preemption import Preemption
-from carousel.core.outputs.courier import Courier
+from carousel.core.outputs.delivery.queue import DeliveryQueue
 from tests.trials.approvals import ApprovalTrial
 from tests.trials.checks import Violation
 
@@ -15,18 +15,26 @@ from tests.trials.checks import Violation
 def test_a_production_waits_for_approval_under_faults(first):
     seen = sum((ApprovalTrial(seed).run() for seed in range(first, first + 4)), Counter())
     assert seen["Approved"] and seen["trials at rest"] and seen["approved after amend"]
+    assert not seen["trials stuck"], "`carousel trial` ends there, but `wait` does not"
+
+
+def test_wait_ends_on_the_seed_whose_step_once_filled_the_output_area():
+    seen = ApprovalTrial(40).run()
+    assert seen["trials at rest"] and not seen["trials stuck"]
 
 
 def the_bulk_gets_a_later_sweep(patch):
     def consider(self, queue):
         if not queue.open_tasks:
-            self._entrance.sweep_again(queue)
+            self._admissions.sweep_again(queue)
 
     patch.setattr(Preemption, "_consider_later_sweep", consider)
 
 
-def couriers_do_not_wait(patch):
-    patch.setattr(Courier, "_withheld", property(lambda _: False, lambda *_: None), raising=False)
+def delivery_queues_do_not_wait(patch):
+    patch.setattr(
+        DeliveryQueue, "_withheld", property(lambda _: False, lambda *_: None), raising=False
+    )
 
 
 def amend_runs_no_trial(patch):
@@ -37,7 +45,7 @@ def amend_runs_no_trial(patch):
     ("plant", "rule"),
     [
         (the_bulk_gets_a_later_sweep, "claim before approval"),
-        (couriers_do_not_wait, "delivered before approval"),
+        (delivery_queues_do_not_wait, "delivered before approval"),
         (amend_runs_no_trial, "an amended release was approved"),
     ],
 )

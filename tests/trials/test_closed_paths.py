@@ -1,6 +1,6 @@
 """Outputs that meet an outage of their own leave room for the others."""
 
-from carousel.core.outputs import senders
+from carousel.core.outputs.delivery import senders
 from carousel.protocol.delivery import DeliverOutputs, OutputsDelivered
 from tests.trials.destinations import Destinations
 from tests.trials.trial import Trial
@@ -20,13 +20,13 @@ def test_outputs_that_always_fail_keep_no_sound_one_out_of_the_queues(monkeypatc
             return
         answer, now = OutputsDelivered(order.token, []), self._clock.now
         early = now < ends.setdefault(self, now + CLOSED_S)
-        for parcel in order.parcels:
-            key = parcel.key
+        for delivery_item in order.delivery_items:
+            key = delivery_item.key
             if not sound(key.task) and (early or any(map(sound, self.lacking(key.campaign)))):
                 answer.outage = "Permission denied"
                 answer.failed.append(key.attempt)
             else:
-                self._write(node, order, parcel, answer)
+                self._write(node, order, delivery_item, answer)
         failed.update(answer.failed)
         node.send(answer)
 

@@ -8,7 +8,14 @@ import pytest
 
 from carousel.core.catalog.records import FolderReplaced
 from carousel.core.context import Sighting
-from carousel.core.outputs import clerk, courier, holds, outlet, redirect, senders
+from carousel.core.outputs.delivery import (
+    holds,
+    manifest_writer,
+    queue,
+    redirect,
+    retractions,
+    senders,
+)
 from carousel.protocol import commands as c
 from tests.trials.checks import Violation
 from tests.trials.meanings import origin
@@ -22,11 +29,11 @@ TROUBLES = ["redirect", "in_the_way", "destination_down", "destination_slow"]
 
 @pytest.fixture
 def small_window(monkeypatch):
-    monkeypatch.setattr(courier, "WINDOW_OUTPUTS", 6)
+    monkeypatch.setattr(queue, "WINDOW_OUTPUTS", 6)
     monkeypatch.setattr(senders, "MAX_ORDER_OUTPUTS", 2)
-    for module in (courier, clerk):
+    for module in (queue, retractions):
         monkeypatch.setattr(module, "PAGE_TASKS", 16)
-    for module in (outlet, clerk):
+    for module in (manifest_writer, retractions):
         monkeypatch.setattr(module, "MANIFEST_FILES", 3)
 
 
@@ -46,7 +53,7 @@ def test_far_more_outputs_than_the_window_holds_are_all_delivered(small_window, 
     assert seen["deliveries"] and seen["deliveries refused"]
     if "releases" in faults:
         trials = (Trial(seed, ["delivered", "split"], TROUBLES + faults) for seed in (0, 2))
-        assert max(map(collect_a_whole_redo, trials)) > 3 * courier.WINDOW_OUTPUTS
+        assert max(map(collect_a_whole_redo, trials)) > 3 * queue.WINDOW_OUTPUTS
 
 
 @pytest.mark.parametrize("faults", [["releases"], ["releases", "failover"]], ids=str)
@@ -103,8 +110,8 @@ def test_no_removal_takes_a_last_version_whenever_it_lands(faults):
 def test_a_hold_that_keeps_no_copy_is_caught(monkeypatch):
     def releasing(self, *decision):
         decide(self, *decision)
-        for heir, rows in self._successors.items():
-            self._release(heir, rows)
+        for successor, rows in self._successors.items():
+            self._release(successor, rows)
 
     decide = holds.Hold.decide
     monkeypatch.setattr(holds.Hold, "decide", releasing)
@@ -156,8 +163,8 @@ def test_a_refused_output_that_is_then_lost_is_no_longer_said_to_wait_on_the_nod
             trial._nemesis._lose_outputs(node, [key])
             node.report_rotten(key)
 
-    note, seen = courier.Courier._refuse, Counter()
-    monkeypatch.setattr(courier.Courier, "_refuse", losing_what_is_refused)
+    note, seen = queue.DeliveryQueue._refuse, Counter()
+    monkeypatch.setattr(queue.DeliveryQueue, "_refuse", losing_what_is_refused)
     for seed in range(24):
         trial = Trial(seed, ["delivered", "split"], ["in_the_way"])
         seen += trial.run()
@@ -177,9 +184,9 @@ def test_a_place_with_no_mark_is_never_new_again_once_outputs_went_there(monkeyp
         assert not (order.first and (self.root, self.url) in used)
         return order
 
-    record, make, used = courier.Courier._record, outlet.Outlet._opening, set()
-    monkeypatch.setattr(courier.Courier, "_record", arriving)
-    monkeypatch.setattr(outlet.Outlet, "_opening", opening)
+    record, make, used = queue.DeliveryQueue._record, manifest_writer.ManifestWriter._opening, set()
+    monkeypatch.setattr(queue.DeliveryQueue, "_record", arriving)
+    monkeypatch.setattr(manifest_writer.ManifestWriter, "_opening", opening)
     for seed in range(12):
         Trial(seed, ["delivered", "split"], ["redirect", "releases"]).run()
     assert used
@@ -219,7 +226,7 @@ def test_a_replaced_folder_that_is_not_filled_again_is_caught(monkeypatch):
     def forgetting(*given):
         return [it for it in redirect.replace_folder(*given) if isinstance(it, FolderReplaced)]
 
-    monkeypatch.setattr("carousel.core.outputs.replacement.replace_folder", forgetting)
+    monkeypatch.setattr("carousel.core.outputs.delivery.replacement.replace_folder", forgetting)
     with pytest.raises(Violation, match="outputs not delivered"):
         for seed in range(10):
             with_replaced_folders(seed, ["destination_down"]).run()
@@ -229,7 +236,7 @@ def test_a_drop_with_no_look_at_a_replaced_folder_is_caught(monkeypatch):
     def believing(self, tasks, then, anywhere):
         then(Sighting(tasks >= 0))
 
-    monkeypatch.setattr("carousel.core.outputs.lookout.Lookout.look", believing)
+    monkeypatch.setattr("carousel.core.outputs.delivery.verifier.DeliveryVerifier.look", believing)
     with pytest.raises(Violation, match="dropped unseen"):
         for seed in range(100):
             replacing_folders(

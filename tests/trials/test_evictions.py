@@ -3,7 +3,6 @@
 from collections import Counter
 from random import Random
 
-import numpy as np
 import pytest
 from msgspec.structs import force_setattr
 
@@ -28,7 +27,10 @@ def test_evictions_break_no_promise_under_faults():
 
 
 def ignores_started_tasks(patch):
-    patch.setattr(Evictions, "_can_wait", lambda _, need, files, tasks: np.ones(len(tasks), bool))
+    def is_unfinished(_, need, files, tasks):
+        return need.queue.campaign.state[tasks] == 0
+
+    patch.setattr(Evictions, "_can_wait", is_unfinished)
 
 
 def takes_every_file_for_a_loan(patch):

@@ -7,11 +7,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from carousel.common.units import parse_size
 from carousel.core.catalog import records as r
-from carousel.core.steps.turnover import on_the_nodes
+from carousel.core.steps.intermediates import on_the_nodes
 from carousel.protocol import commands as c
 from carousel.protocol.storage import ROW_BYTES
-from carousel.units import parse_size
 from tests.support.productions import Works
 from tests.trials.checks import require
 from tests.trials.production import ProductionTrial

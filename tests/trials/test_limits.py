@@ -5,7 +5,7 @@ import math
 import pytest
 
 from carousel.core.outputs.group_room import GroupRoom
-from carousel.core.recall.turnstile import Turnstile
+from carousel.core.recall.group_limit import GroupCampaignLimit
 from carousel.core.tasks.workforce import Workforce
 from tests.trials.checks import Violation
 from tests.trials.clocks import with_skewed_clocks
@@ -39,7 +39,7 @@ def test_a_group_keeps_one_task_under_wrong_clocks(seed):
     [
         ("over max_running", Workforce, "_grace_ends_at", -math.inf),
         ("lent twice", Workforce, "_grace_ends_at", -math.inf),
-        ("over a group's campaigns", Turnstile, "holds", False),
+        ("over a group's campaigns", GroupCampaignLimit, "holds", False),
         ("over a group's outputs", GroupRoom, "quota_left", math.inf),
     ],
 )

@@ -11,13 +11,13 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
 from carousel.core.engine import Engine
-from carousel.core.outputs import needs
-from carousel.core.outputs.clerk import Clerk
-from carousel.core.outputs.courier import Courier
-from carousel.core.outputs.keeper import OutputKeeper
-from carousel.core.outputs.losses import Losses
-from carousel.core.outputs.needs import Need
-from carousel.core.outputs.repair import Repair
+from carousel.core.outputs.delivery.queue import DeliveryQueue
+from carousel.core.outputs.delivery.retractions import RetractionWorker
+from carousel.core.outputs.replicas import needs
+from carousel.core.outputs.replicas.losses import Losses
+from carousel.core.outputs.replicas.manager import ReplicaManager
+from carousel.core.outputs.replicas.needs import Need
+from carousel.core.outputs.replicas.repair import Repair
 from carousel.core.peers import domains
 from carousel.core.peers.barriers import Barriers
 from carousel.core.peers.presence import Presences
@@ -226,11 +226,11 @@ def a_winners_output_is_collected(patch):
                     peer, CollectOutputs([OutputKey(x.campaign, x.task, x.attempt)])
                 )
 
-    wrap(patch, OutputKeeper, "applied", applied)
+    wrap(patch, ReplicaManager, "applied", applied)
 
 
 def lost_outputs_are_not_repaired(patch):
-    wrap(patch, OutputKeeper, "receive", lambda real, _, peer, message: (
+    wrap(patch, ReplicaManager, "receive", lambda real, _, peer, message: (
         isinstance(message, OutputsLost) or real(peer, message))
     )  # fmt: skip
 
@@ -240,24 +240,27 @@ def a_refused_output_counts_as_delivered(patch):
         refused = [Arrival(refusal.attempt, "{file}") for refusal in answer.refused]
         real(node, order, replace(answer, arrived=answer.arrived + refused, refused=[]))
 
-    wrap(patch, Courier, "answered", answered)
+    wrap(patch, DeliveryQueue, "answered", answered)
 
 
 def files_are_removed_with_no_tombstone(patch):
-    def read(real, clerk, commits):
-        post, clerk._outlet.post = clerk._outlet.post, lambda posting: posting.then(posting.entries)
+    def read(real, retractor, commits):
+        post, retractor._writer.post = (
+            retractor._writer.post,
+            lambda posting: posting.then(posting.entries),
+        )
         real(commits)
-        clerk._outlet.post = post
+        retractor._writer.post = post
 
-    wrap(patch, Clerk, "_read", read)
+    wrap(patch, RetractionWorker, "_read", read)
 
 
 def the_manifests_never_hear_of_a_redo(patch):
-    patch.setattr(Clerk, "advance", lambda _: None)
+    patch.setattr(RetractionWorker, "advance", lambda _: None)
 
 
 def a_returning_node_starts_no_sweep(patch):
-    patch.setattr(Courier, "sweep_soon", lambda _: None)
+    patch.setattr(DeliveryQueue, "sweep_soon", lambda _: None)
 
 
 def any_plan_counts_as_certified(patch):

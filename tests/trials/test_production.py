@@ -11,8 +11,8 @@ from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.durations import Durations
 from carousel.core.outputs import retention
 from carousel.core.steps import cascade
-from carousel.core.steps.former import Former
-from carousel.core.steps.production import Production
+from carousel.core.steps.manager import StepManager
+from carousel.core.steps.task_builder import StepTaskBuilder
 from carousel.protocol.commands import Amend, DestinationChange
 from tests.trials.checks import Violation
 from tests.trials.production import ProductionTrial
@@ -84,15 +84,15 @@ def datasets_are_not_told_apart(patch):
 
 
 def a_new_leader_does_not_look_for_outputs(patch):
-    def search(former):
-        former._cursor, former._search_again = None, False
+    def search(builder):
+        builder._cursor, builder._search_again = None, False
         return np.zeros(0, np.int32)
 
-    patch.setattr(Former, "_search", search)
+    patch.setattr(StepTaskBuilder, "_search", search)
 
 
 def short_tasks_are_never_formed(patch):
-    patch.setattr(Former, "flush", lambda former: None)
+    patch.setattr(StepTaskBuilder, "flush", lambda builder: None)
     patch.setattr("tests.trials.trial.MAX_TURNS", 10_000)  # it would ask again in every one
 
 
@@ -131,14 +131,14 @@ def test_no_parent_outruns_its_step_though_plans_are_slow(seed):
 
 def test_a_group_whose_task_is_never_formed_again_is_caught(monkeypatch):
     with monkeypatch.context() as patch, pytest.raises(Violation, match="group split"):
-        patch.setattr(Former, "_weigh", lambda _, spans, __: dict.fromkeys(spans, False))
+        patch.setattr(StepTaskBuilder, "_weigh", lambda _, spans, __: dict.fromkeys(spans, False))
         for seed in range(MAX_SEEDS):
             GroupTrial(seed).run()
     assert GroupTrial(seed).run()["whole groups"]
 
 
 def test_a_parent_that_outruns_its_step_is_caught(monkeypatch):
-    monkeypatch.setattr(Production, "behind", lambda _: [])
+    monkeypatch.setattr(StepManager, "behind", lambda _: [])
     with pytest.raises(Violation, match="step outrun"):
         for seed in range(4, MAX_SEEDS):
             SlowPlanTrial(seed).run()
@@ -228,6 +228,6 @@ def test_delivered_outputs_must_stay_too_if_their_destination_is_removed(monkeyp
         return rule(catalog, member, rows, *more, **named) | (free & delivered)
 
     assert run()["deliveries"]
-    monkeypatch.setattr("carousel.core.steps.turnover.may_go_unasked", free_if_delivered)
+    monkeypatch.setattr("carousel.core.steps.intermediates.may_go_unasked", free_if_delivered)
     with pytest.raises(Violation, match="removed with no destination"):
         run()

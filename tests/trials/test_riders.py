@@ -11,7 +11,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.campaign import LAST_CLAIMING
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
-from carousel.core.seats import Seats
+from carousel.core.sweep_limits import SweepLimits
 from carousel.errors import Conflict
 from carousel.protocol.base import first_id
 from tests.support.productions import Works
@@ -31,8 +31,11 @@ class Walk:
         self.meddles = seed % 3 == 0  # owners withdraw claims now and then
         table = tidy(FILES).append_column("dataset", [[f"d{n // 2}" for n in range(FILES)]])
         site = self.site = Works(table=table, shares=(width - rng.choice([0, 1, 1, 2]), 1, 1))
-        seats, settings = Seats(request_fraction=rng.choice([0, 0, 0.8, 1])), site.nodes.settings
-        site.nodes.settings = lambda seed: replace(settings(seed), seats=seats)
+        sweep_places, settings = (
+            SweepLimits(request_fraction=rng.choice([0, 0, 0.8, 1])),
+            site.nodes.settings,
+        )
+        site.nodes.settings = lambda seed: replace(settings(seed), sweep_places=sweep_places)
         self.fail_over()
         site.head("calib", [list(range(n, n + inputs)) for n in range(FILES - width + 1)])
         self.names = ["calib"]
@@ -102,18 +105,22 @@ class Walk:
     def _judge(self, record: r.Record, _: object) -> None:
         if isinstance(record, r.OutputsFlagged) and record.flags == TaskFlag.RIDES:
             is_step = self.site.catalog.campaigns[record.campaign].step
-            self.seen["riders of a step" if is_step else "riders of a redo"] += 1
+            self.seen["early tasks of a step" if is_step else "early tasks of a redo"] += 1
         if isinstance(record, r.TasksChanged) and record.state == TaskState.DEFERRED:
             campaign, rows = self.site.catalog.campaigns[record.campaign], r.unpack(record.tasks)
             had_claims = (campaign.state[rows] <= LAST_CLAIMING) & ~campaign.rides(rows)
-            self.seen["riders queued again"] += bool(campaign.rides(rows).any())
+            self.seen["early tasks queued again"] += bool(campaign.rides(rows).any())
             asked = self.meddles or self.seen["redos of a supplier"]
             assert asked or campaign.facts.phase == Phase.QUEUED or not had_claims.any()
 
 
 def test_no_claim_is_withdrawn_unasked_and_all_ends():
     seen = sum((Walk(seed).run() for seed in (16, 24, 40, 131, 141)), Counter())
-    assert seen["riders of a redo"] and seen["riders of a step"] and seen["riders queued again"]
+    assert (
+        seen["early tasks of a redo"]
+        and seen["early tasks of a step"]
+        and seen["early tasks queued again"]
+    )
 
 
 def test_steps_with_shared_files_end():
@@ -121,8 +128,8 @@ def test_steps_with_shared_files_end():
     assert seen["redos of a supplier"]
 
 
-def test_riders_run_under_faults():
+def test_early_tasks_run_under_faults():
     """Under one seed in ten has a redo that is turned away while a step waits for it."""
     seeds = {0: True, 30: True, 54: True, 60: True, 3: False}  # each: whether it has requests
     trials = (CrowdedRedoTrial(n, libraries=n % 5 == 0, requests=its) for n, its in seeds.items())
-    assert sum((trial.run() for trial in trials), Counter())["riders of a redo"]
+    assert sum((trial.run() for trial in trials), Counter())["early tasks of a redo"]

@@ -8,8 +8,8 @@ import numpy as np
 
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.succession import unvouched
-from carousel.core.outputs.needs import kept
-from carousel.core.outputs.owed import flagged
+from carousel.core.outputs.delivery.owed import flagged
+from carousel.core.outputs.replicas.needs import kept
 from carousel.errors import Unavailable
 from carousel.protocol import commands as c
 from carousel.protocol.storage import OutputKey
@@ -142,7 +142,7 @@ class RawWalk(Walk):
         site.tell("third", "resume")
         super().end()
         for name in ("skim", "third"):  # a restore may leave tasks whose inputs have been dropped
-            reader = site.engine.scheduler.production.readers[site.catalog.campaign(name).id]
+            reader = site.engine.scheduler.step_manager.readers[site.catalog.campaign(name).id]
             if rows := reader.follower.hopeless().tolist():
                 site.tell(name, "abandon", rows)
         site.settle()

@@ -9,17 +9,17 @@ from random import Random
 
 import msgspec
 
+from carousel.common.units import count
 from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.interface import Settings
 from carousel.core.portions import Portions
-from carousel.core.seats import Seats
 from carousel.core.status import site_status
+from carousel.core.sweep_limits import SweepLimits
 from carousel.protocol.status import Status
 from carousel.sim.clock import Clock
 from carousel.sim.nodes import Nodes
 from carousel.sim.workers import Script
-from carousel.units import count
 from tests.trials import racks, sites
 from tests.trials.checks import Checker, Violation, require
 from tests.trials.leaders import Council, Term
@@ -48,7 +48,7 @@ def _with_requests(settings: Settings) -> Settings:
     """Serve campaigns as requests that are far larger, beside the buffer, than real ones are."""
     rng = Random(f"requests {settings.seed}")
     fraction, singles = rng.choice([0.2, 0.5, 0.8]), rng.choice([0, 0, 1, 48])
-    return replace(settings, seats=Seats(request_fraction=fraction, singles=singles))
+    return replace(settings, sweep_places=SweepLimits(request_fraction=fraction, singles=singles))
 
 
 class Trial:

@@ -8,11 +8,11 @@ from msgspec.structs import replace
 from selenium.webdriver.common.by import By
 
 from carousel.client import AsyncClient, Client
+from carousel.common.waits import in_thread
 from carousel.config import Grant, Login
 from carousel.net import security
 from carousel.protocol import commands as c
 from carousel.site import init
-from carousel.waits import in_thread
 from tests.support import issuers
 from tests.support.clusters import Shell, write_files
 from tests.support.pages import shows, text

@@ -13,7 +13,7 @@ async def bench(tmp_path):
     made = Bench(tmp_path)
     yield made
     await until(lambda: not list(made.scratch.glob("*/[0-9]*")))
-    with pytest.MonkeyPatch.context() as patch:  # a slow warden would be left to finish alone
+    with pytest.MonkeyPatch.context() as patch:  # a slow supervisor would be left to finish alone
         patch.setattr(processes, "CLOSE_S", PATIENCE_S)
         await made.runner.close()
     assert not list(made.scratch.iterdir())

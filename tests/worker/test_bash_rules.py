@@ -8,10 +8,12 @@ import pytest
 
 from carousel.core.catalog.usual import Usual
 from carousel.protocol.shell import SCRIPT
-from carousel.worker.job import NoResult
+from carousel.worker import resuming
+from carousel.worker.outcomes import NoResult
 
 OCTAL = "printf 'echo $((08))\\necho\\n' > s; "
 LOOP = "while read -r run; do :; done < absent"
+on_x86 = pytest.mark.skipif(not resuming.WORKS_HERE, reason="the breakpoint needs x86-64")
 needs_tcsh = pytest.mark.skipif(not shutil.which("tcsh"), reason="tcsh is not installed")
 needs_old_bash = pytest.mark.skipif("OLD_BASH" not in os.environ, reason="set OLD_BASH to a 4.4")
 
@@ -35,7 +37,7 @@ def old_env(tmp_path):
     [
         "(trap 'rm t' EXIT; echo > t; seq 500000; mv t {output}) | head -n 1",
         "{ seq 500000; echo > {output}/o; } | head -n 1",
-        "( flock 9; seq 500000; echo >&9 ) 9> {output}/o | head -n 1",
+        "( process tree 9; seq 500000; echo >&9 ) 9> {output}/o | head -n 1",
     ],
 )
 async def test_a_stage_that_head_ends_before_its_first_file_fails(bench, lines):
@@ -69,25 +71,59 @@ async def test_a_failure_after_which_a_script_goes_on_is_unusual(bench, lines):
     assert "gzip:1" in usual.excess(await bench.failures_of(*command))
 
 
-@pytest.mark.parametrize(
-    "lines",
-    [
-        OCTAL + "source ./s 2> log",
-        "echo 'f() { set +'e'; }; g() { false; :; }' > s; source ./s; f; g",
-    ],
-)
-async def test_an_error_after_which_no_process_fails_is_not_seen(bench, lines):
-    """The manual states this limit. The last test here has sound lines that look the same."""
+async def test_a_builtin_that_fails_with_no_dash_e_is_not_seen(bench):
+    """The manual states this limit. The last test here has a sound line that looks the same."""
+    lines = "echo 'f() { set +'e'; }; g() { false; :; }' > s; source ./s; f; g"
     assert await commits(bench, lines) and not bench.handled
 
 
+async def assert_skips(bench, lines, **fields):
+    why = await bench.fail(SCRIPT, f"{lines}\necho", ">", "x", **fields)
+    assert "skipped a command" in why.cause and "skipped:1" in why.log_tail
+    assert await commits(bench, lines, may_fail=["skipped:1"], **fields)
+
+
+@on_x86
 @pytest.mark.parametrize(
-    "lines", ["source ./s", 'eval "$(cat s)"', "bash -e s", "source ./s; seq 100000 >&2"]
+    "lines",
+    [
+        "source ./s",
+        'eval "$(cat s)"',
+        "bash -e s",
+        "source ./s; seq 100000 >&2",
+        "source ./s 2> log",
+        "bash s 2>&-",
+        "chmod +x s; ./s",  # with no #!, a fork of Bash runs it
+        'echo "$(source ./s)"',
+        "bash -c 'trap \"source ./s; exit 0\" EXIT; exit 0'",
+        "python3 -c 'import os; os.system(\"bash s\")'",
+    ],
 )
-async def test_a_command_that_bash_skips_for_its_arithmetic_fails_unless_excused(bench, lines):
-    why = await bench.fail(SCRIPT, f"{OCTAL}{lines}\necho", ">", "x")
-    assert "skipped a command" in why.cause and "arithmetic:1" in why.log_tail
-    assert await commits(bench, OCTAL + lines, may_fail=["arithmetic:1"])
+async def test_a_command_that_bash_skips_fails_the_attempt_wherever_it_is(bench, lines):
+    await assert_skips(bench, OCTAL + lines)
+
+
+@on_x86
+@pytest.mark.parametrize("is_old", [False, pytest.param(True, marks=needs_old_bash)])
+@pytest.mark.parametrize(
+    "line",
+    [
+        "echo ${x.root}",
+        "n=$(echo 0; echo 0); echo $((n + 1))",
+        "declare -i n; n=1/0",
+        "a=(1); a[-5]=1",
+        "x=a.b; echo ${!x}",
+        "x=abc; echo ${x:1:-5}",
+        "readonly r=1; r=2",
+        "shopt -s failglob; echo absent*",
+        "shift 1 2",
+        "FUNCNEST=3; f() { f; }; f",
+    ],
+)
+async def test_so_does_every_kind_of_error_after_which_bash_skips(bench, request, line, is_old):
+    env = request.getfixturevalue("old_env") if is_old else {}
+    lines = f"cat > s <<'E'\n{line}; : > rest\n: > next\nE\nbash s; test ! -e rest -a -e next"
+    await assert_skips(bench, lines, env=env)
 
 
 @needs_tcsh
@@ -157,6 +193,8 @@ async def test_what_the_manual_advises_does_stop_it(bench, lines):
         "echo 'set-up() { :; }' > s; source s; trap : USR1; kill -USR1 $$",
         "if ! true; then :; else :; fi",
         "((08)) || let 08 || [[ 08 -eq 1 ]] || true",
+        "echo 's: line 1: 08: value too great for base (error token is \"08\")' >&2",
+        "trap ': > got' TRAP; kill -TRAP $$; (trap 'exit 0' EXIT; eval exit); test -e got",
     ],
 )
 async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
@@ -168,7 +206,6 @@ async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
     [
         "md5sum {input} > sum; echo > {input}; md5sum -c sum > {output}/report && : > {output}/ok",
         'echo "$(cat {input} optional)" > {output}/all',
-        "printf 'echo rate $((9 / 0))\\necho' > s; source ./s &> log",
         "main() { rm absent; echo; }; main || exit 1",
         "echo 'f() { set +'e'; }; g() { which absent; set -e; }' > s; source ./s; f; g",
     ],
@@ -176,8 +213,3 @@ async def test_a_sound_line_that_looks_the_same_commits(bench, lines):
 async def test_the_twin_of_a_failure_that_passes_has_a_whole_output_and_commits(bench, lines):
     """The journal has these pairs. A rule that fails the faulty one must spare its twin."""
     assert await commits(bench, lines)
-
-
-async def test_so_does_an_expression_of_two_lines(bench):
-    lines = "echo 'n=$(echo 0; echo 0); echo $((n + 1))' > s; echo echo >> s; bash s"
-    assert "skipped a command" in (await bench.fail(SCRIPT, lines, ">", "x")).cause

@@ -10,12 +10,12 @@ from contextlib import AsyncExitStack
 import pytest
 from msgspec.structs import replace
 
-from carousel.eventlog import EventLog
+from carousel.common.eventlog import EventLog
 from carousel.protocol.shell import FUNCTION
 from carousel.protocol.storage import Directory, OutputKey
 from carousel.protocol.worker import Assign, Cancel, Input, Verdicts, WorkerHello
 from carousel.storage import node
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 from carousel.worker import batching, command
 from carousel.worker.batching import Batching
 from carousel.worker.command import CommandRunner
@@ -192,7 +192,7 @@ async def test_a_missing_input_ends_only_its_own_attempt(scene, place):
     assert {name: ended.outcome for name, ended in scene.ended().items()} == {"2": "input"}
 
 
-async def test_a_task_that_kills_the_shepherd_uses_no_retry_of_the_others(scene):
+async def test_a_task_that_kills_the_runner_uses_no_retry_of_the_others(scene):
     scene.assign("1", "2", "killer", "4")
     await scene.finish()
     assert {ended.outcome for name, ended in scene.ended().items() if name != "killer"} <= {

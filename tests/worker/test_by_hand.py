@@ -12,7 +12,7 @@ import pytest
 
 from carousel.protocol.shell import SCRIPT
 from carousel.worker import proc
-from carousel.worker.job import NoResult
+from carousel.worker.outcomes import NoResult
 from tests.support.bench import WAITS
 from tests.support.sites import until
 

@@ -12,7 +12,7 @@ from carousel.protocol.shell import FUNCTION
 from carousel.protocol.worker import Input
 from carousel.worker import in_place, staging
 from carousel.worker.function import SAMPLE_TASKS
-from carousel.worker.heritage import Heritage
+from carousel.worker.inherited_state import InheritedState
 from carousel.worker.orders import Source
 from tests.support.batch_systems import installed
 from tests.support.bench import WAITS, needs_namespaces
@@ -129,7 +129,7 @@ async def test_a_cached_file_is_evicted_only_after_the_task_that_has_it_mounted(
     assert cached(bench).stat().st_size == 99
 
 
-async def test_a_shepherd_that_takes_an_attempt_over_guards_the_cached_file(bench, hot):
+async def test_a_runner_that_takes_an_attempt_over_guards_the_cached_file(bench, hot):
     for _ in range(3):
         assert await shell(bench, hot, f"renice -n 3 $PPID >&2; {HARM}") == DARK
     assert bench.storage.fetches[hot.copy] == 1
@@ -175,7 +175,7 @@ def test_a_file_is_summed_once_and_again_when_that_is_due(tmp_path, monkeypatch)
     monkeypatch.setattr(in_place, "time", type("Clock", (), {"monotonic": lambda: clock[0]}))
     (path := tmp_path / "cached").write_bytes(DARK)
     monkeypatch.setattr(in_place, "_stamp", lambda _: (len(DARK),))
-    reader = in_place.InPlace(Heritage([], False), True)
+    reader = in_place.InPlace(InheritedState([], False), True)
     assert links() and links() and len(sums) == 1
     path.write_bytes(b"dirk")  # as rot does, with no trace in the inode
     clock[0] += in_place.TRUST_FACTOR

@@ -1,4 +1,4 @@
-"""Real commands, through the real warden."""
+"""Real commands, through the real supervisor."""
 
 import asyncio
 import gzip
@@ -132,7 +132,7 @@ async def test_a_cancelled_attempt_ends_only_once_its_processes_have(bench):
     assert not bench.daemon_alive()
 
 
-async def test_a_killed_shepherd_leaves_nothing_and_spares_other_attempts(bench, tmp_path):
+async def test_a_killed_runner_leaves_nothing_and_spares_other_attempts(bench, tmp_path):
     go = tmp_path / "go"
     waits = f"until [ -e {go} ]; do sleep 0.01; done; echo"
     other = asyncio.create_task(bench.run("sh", "-c", waits, ">", "x"))
@@ -146,19 +146,21 @@ async def test_a_killed_shepherd_leaves_nothing_and_spares_other_attempts(bench,
 async def test_a_worker_refuses_to_start_where_any_attempt_to_hide_is_fatal(
     bench, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(processes.Shepherd, "next", AsyncMock(side_effect=ChildProcessError("x")))
+    monkeypatch.setattr(
+        processes.AttemptRunner, "next", AsyncMock(side_effect=ChildProcessError("x"))
+    )
     with pytest.raises(BadInput, match="--no-hide-secrets"):
         await bench.runner.hide(tmp_path)
 
 
-async def test_a_killed_warden_is_replaced(bench):
+async def test_a_killed_supervisor_is_replaced(bench):
     files = await bench.run("sh", "-c", "cut -d' ' -f4 /proc/$PPID/stat", ">", "pid")
     os.kill(int(files["pid"]), signal.SIGKILL)
     await until(lambda: not alive(int(files["pid"])))
     assert await bench.run("echo", ">", "x") == {"x": b"\n"}
 
 
-async def test_the_scratch_folder_goes_though_no_warden_has_replaced_a_killed_one(bench):
+async def test_the_scratch_folder_goes_though_no_supervisor_has_replaced_a_killed_one(bench):
     files = await bench.run("sh", "-c", "cut -d' ' -f4 /proc/$PPID/stat", ">", "pid")
     os.kill(int(files["pid"]), signal.SIGKILL)
     await bench.runner.close()

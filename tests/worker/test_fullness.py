@@ -1,6 +1,6 @@
 """Nothing commits that ran while the scratch was full, since it may have ignored a failed write.
 
-Each scene has its own mounts, since a new one here would retire the shepherds of other tests.
+Each scene has its own mounts, since a new one here would retire the runners of other tests.
 """
 
 import asyncio

@@ -73,7 +73,7 @@ async def test_a_busy_worker_reads_in_place_too(pilot, site):
     assert await outcomes(pilot, 200) == [hashlib.sha256(b"1").digest()] * 200
 
 
-async def test_a_shepherd_that_takes_an_attempt_over_guards_its_copy(pilot, site):
+async def test_a_runner_that_takes_an_attempt_over_guards_its_copy(pilot, site):
     assign(pilot, f'renice -n 3 $PPID >&2; {IS_THE_COPY}; {HARM}; cat "$f"', 4, copy_in(site))
     assert await outcomes(pilot, 4) == [hashlib.sha256(CONTENT).digest()] * 4
     assert copy_in(site).read_bytes() == CONTENT
@@ -108,7 +108,7 @@ async def test_a_deleted_copy_keeps_no_room_and_voids_the_attempt_that_reads_it(
     assert await outcomes(pilot) == ["input"]
 
 
-async def test_a_mount_goes_once_the_shepherd_has_other_work(pilot, site):
+async def test_a_mount_goes_once_the_runner_has_other_work(pilot, site):
     assign(pilot, "echo")
     await outcomes(pilot)
     await asyncio.sleep(in_place.UNUSED_S)

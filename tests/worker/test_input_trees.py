@@ -5,7 +5,7 @@ import pytest
 from carousel.protocol.template import Template
 from carousel.protocol.worker import Input, OutputPart
 from carousel.worker.folder import complete_inputs
-from carousel.worker.job import NoResult
+from carousel.worker.outcomes import NoResult
 
 TEMPLATE = Template(["true"], [])
 

@@ -109,7 +109,7 @@ def test_who_is_stopped(declared, used, stopped):
 
 @pytest.mark.parametrize(("number", "outcome"), [(0, "returned"), (1, "failed")])
 def test_a_function_is_blamed_only_in_a_process_of_its_own(number, outcome):
-    job = Job(attempt(1), payload("x"), shepherd=Mock(resident_bytes=500))
+    job = Job(attempt(1), payload("x"), runner=Mock(resident_bytes=500))
     job.attempt.number = number
     assert greediest({0: job}, [9_900])[1].outcome == outcome
 
@@ -131,7 +131,7 @@ async def test_a_task_that_fills_a_tmpfs_is_stopped_in_time_though_a_look_is_slo
     guard, gauge = memory.Guard(bool), Mock(look=look, look_closely=look_closely, is_exact=False)
     monkeypatch.setattr(memory, "Gauge", lambda _: gauge)
     monkeypatch.setattr(memory, "_stop_at_once", Mock(side_effect=asyncio.CancelledError))
-    job = Mock(root=1, shepherd=None, payload=payload("x", resources=Resources(memory_bytes=10**8)))
+    job = Mock(root=1, runner=None, payload=payload("x", resources=Resources(memory_bytes=10**8)))
     with pytest.raises(asyncio.CancelledError):
         await guard.watch(10**9, 1, lambda: [job], Mock())
     assert sum(waits_s) < 1
@@ -235,7 +235,7 @@ async def test_pages_that_have_become_shared_since_the_last_close_look_count_onc
 
 
 @pytest.mark.parametrize("flags", [["--slots", "1", "--memory", "500MB"]])
-async def test_a_shepherd_does_not_kill_for_pages_that_many_processes_read(pilot, tmp_path):
+async def test_a_runner_does_not_kill_for_pages_that_many_processes_read(pilot, tmp_path):
     await run_while_the_worker_is_paused(pilot, tmp_path, READS, trace_processes=False)
     await until(lambda: pilot.told("results") + pilot.told("ended"))
     assert not pilot.told("ended")

@@ -7,26 +7,26 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from carousel import eventlog
+from carousel.common import eventlog
 from carousel.errors import TooLarge, Unavailable
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.worker import (
     AskLog,
     Assign,
     Cancel,
-    Cramped,
     Input,
     Receipt,
     Report,
     Resources,
+    ShortOfRoom,
     Verdicts,
     WorkerHello,
 )
-from carousel.storage.client import Stored
+from carousel.transfer.client import Stored
 from carousel.worker import node
 from carousel.worker.inputs import fetch_each
-from carousel.worker.job import NoResult
 from carousel.worker.node import Worker
+from carousel.worker.outcomes import NoResult
 from carousel.worker.pilot import serve
 from tests.support.payloads import attempt
 from tests.support.puppets import Puppet, assign, make_worker, told
@@ -137,9 +137,9 @@ async def test_room_that_is_found_around_a_change_of_link_is_told(site, when):
         async with fake_leader(site) as leader:
             await assign(leader, 1)
             await until(lambda: told(leader, "started"))
-            (tell,) = worker._storage.on_cramped
+            (tell,) = worker._storage.on_short_of_room
             tell(key, 5)
-            await until(lambda: told(leader, "cramped"))
+            await until(lambda: told(leader, "short_of_room"))
         await until(lambda: not worker._link.connected)
         if when == "with no link":
             tell(key, None)
@@ -149,7 +149,7 @@ async def test_room_that_is_found_around_a_change_of_link_is_told(site, when):
                 tell(key, None)
             leader.broadcast(Assign([attempt(2)]))
             await until(lambda: 2 in told(leader, "started"))
-    assert told(leader, "cramped")[-1:] == [Cramped(1, None)]
+    assert told(leader, "short_of_room")[-1:] == [ShortOfRoom(1, None)]
 
 
 async def test_what_ends_with_no_leader_is_told_to_the_next(site, caplog):

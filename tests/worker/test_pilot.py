@@ -68,8 +68,8 @@ async def test_kill_9_of_the_whole_group_leaves_no_process_and_no_file(pilot):
 
 async def kill_with_its_guards(pilot):
     """Stopped first, so that none of them can act on another's death."""
-    [warden] = (pid for pid in children_of(pilot.process.pid) if os.getsid(pid) == pid)
-    ours = [pilot.process.pid, warden, *children_of(warden)]
+    [supervisor] = (pid for pid in children_of(pilot.process.pid) if os.getsid(pid) == pid)
+    ours = [pilot.process.pid, supervisor, *children_of(supervisor)]
     handles = [os.pidfd_open(pid) for pid in ours]
     for number in (signal.SIGSTOP, signal.SIGKILL):
         for handle in reversed(handles):

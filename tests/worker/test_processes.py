@@ -1,4 +1,4 @@
-"""What attempts have in common on a worker, a fetch or a shepherd, and what they must not."""
+"""What attempts have in common on a worker, a fetch or a runner, and what they must not."""
 
 import asyncio
 import os
@@ -10,7 +10,7 @@ import pytest
 
 from carousel.errors import NotFound
 from carousel.worker import processes, spares
-from carousel.worker.job import NoResult
+from carousel.worker.outcomes import NoResult
 from tests.support.bench import AS_ROOT, Bench, needs_namespaces, state_and_parent
 from tests.support.payloads import alive
 from tests.support.sites import until
@@ -82,18 +82,18 @@ def lasting(monkeypatch):
     monkeypatch.setattr(processes, "IDLE_S", 600)
 
 
-async def shepherd_of(bench, script="true", **fields):
+async def runner_of(bench, script="true", **fields):
     return int((await bench.run("sh", "-c", f"{script}; echo $PPID", ">", "x", **fields))["x"])
 
 
-async def test_a_shepherd_is_used_again_and_gathers_no_descriptors(bench, lasting):
-    shepherd = await shepherd_of(bench)
-    descriptors = os.listdir(f"/proc/{shepherd}/fd")
+async def test_a_runner_is_used_again_and_gathers_no_descriptors(bench, lasting):
+    runner = await runner_of(bench)
+    descriptors = os.listdir(f"/proc/{runner}/fd")
     for trace in (True, False, True):
-        assert await shepherd_of(bench, "echo chatter >&2", trace_processes=trace) == shepherd
-    assert os.listdir(f"/proc/{shepherd}/fd") == descriptors
+        assert await runner_of(bench, "echo chatter >&2", trace_processes=trace) == runner
+    assert os.listdir(f"/proc/{runner}/fd") == descriptors
     assert (await bench.fail("false")).log_tail == ""
-    assert await shepherd_of(bench) != shepherd
+    assert await runner_of(bench) != runner
 
 
 @pytest.mark.parametrize(
@@ -109,7 +109,7 @@ async def test_a_shepherd_is_used_again_and_gathers_no_descriptors(bench, lastin
 )
 async def test_what_a_command_does_to_its_parent_is_not_inherited(bench, lasting, change, show):
     before = await bench.run("sh", "-c", show, ">", "x")
-    await shepherd_of(bench, f"({change}) >&2")
+    await runner_of(bench, f"({change}) >&2")
     assert await bench.run("sh", "-c", show, ">", "x") == before
 
 
@@ -130,35 +130,35 @@ async def test_a_spent_input_that_was_marked_is_not_written_over(bench, monkeypa
     assert await python(show) == before
 
 
-async def test_an_idle_shepherd_leaves(bench, monkeypatch):
+async def test_an_idle_runner_leaves(bench, monkeypatch):
     monkeypatch.setattr(processes, "IDLE_S", 0)
-    shepherd = await shepherd_of(bench)
-    await until(lambda: not alive(shepherd))
+    runner = await runner_of(bench)
+    await until(lambda: not alive(runner))
 
 
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL])
-async def test_a_signal_to_an_idle_shepherd_is_nothing_to_the_next_command(bench, lasting, number):
-    os.kill(shepherd := await shepherd_of(bench), number)
+async def test_a_signal_to_an_idle_runner_is_nothing_to_the_next_command(bench, lasting, number):
+    os.kill(runner := await runner_of(bench), number)
     if number == signal.SIGKILL:
-        await until(lambda: not os.path.exists(f"/proc/{shepherd}"))
+        await until(lambda: not os.path.exists(f"/proc/{runner}"))
     await asyncio.sleep(0.2)
     assert await bench.run("echo", ">", "x") == {"x": b"\n"}
 
 
 @needs_namespaces
-async def test_a_mount_retires_no_shepherd_that_shares_the_workers(tmp_path, lasting, monkeypatch):
-    monkeypatch.setattr(processes, "WARDEN", (*AS_ROOT, "--mount", *processes.WARDEN))
+async def test_a_mount_retires_no_runner_that_shares_the_workers(tmp_path, lasting, monkeypatch):
+    monkeypatch.setattr(processes, "SUPERVISOR", (*AS_ROOT, "--mount", *processes.SUPERVISOR))
     bench = Bench(tmp_path)
-    shepherds = {await shepherd_of(bench, "mount -t tmpfs x /dev/shm || exit") for _ in range(2)}
+    runners = {await runner_of(bench, "mount -t tmpfs x /dev/shm || exit") for _ in range(2)}
     await bench.runner.close()
-    assert len(shepherds) == 1
+    assert len(runners) == 1
 
 
-async def test_a_slow_warden_removes_the_scratch_once_its_worker_has_left(bench, monkeypatch):
+async def test_a_slow_supervisor_removes_the_scratch_once_its_worker_has_left(bench, monkeypatch):
     monkeypatch.setattr(processes, "CLOSE_S", 0)
-    os.kill(warden := state_and_parent(await shepherd_of(bench))[1], signal.SIGSTOP)
+    os.kill(supervisor := state_and_parent(await runner_of(bench))[1], signal.SIGSTOP)
     await bench.runner.close()
-    os.kill(warden, signal.SIGCONT)
+    os.kill(supervisor, signal.SIGCONT)
     await until(lambda: not list(bench.scratch.iterdir()))
 
 
@@ -169,9 +169,9 @@ async def test_secrets_are_hidden_anew_once_they_have_come_to_light(
 ):
     (secrets := tmp_path / "secrets").mkdir()
     await bench.runner.hide(secrets)
-    shepherd = await shepherd_of(bench, "true")
+    runner = await runner_of(bench, "true")
     if change == "unmounted":
-        subprocess.run(["nsenter", "-m", "-t", str(shepherd), "umount", secrets], check=True)
+        subprocess.run(["nsenter", "-m", "-t", str(runner), "umount", secrets], check=True)
     if change == "replaced":
         secrets.rename(tmp_path / "old")
         secrets.mkdir()

@@ -190,7 +190,7 @@ SOUND = [
     "yes 2> $CAROUSEL_OUTPUT/log | head -n 1",
     "seq 500000 > n; xz -0 < n | xz -d | head -n 1; cat n | tac | head -n 1; cat <> n | head -n 1",
     "seq 500000 | sort -S 100k | head -n 1",
-    "( flock 9; yes ) 9> lock | head -n 1",
+    "( process tree 9; yes ) 9> lock | head -n 1",
     "bash -c 'exec 3> trace; BASH_XTRACEFD=3; set -x; yes | { read -r a; head -n 1; }'",
     "(exec 3>&1 4>&2 > log 2>&1; yes | head -n 1)",
     "exec 3> o; yes | sed -n -e 'w /dev/fd/3' -e q",
@@ -225,7 +225,7 @@ LOSE_A_READER = [
     "g() { yes; }; f() { g 2> /dev/null; }; f 2> err | head -n 1",
     "exec 3> a 4> b; { exec 3>&- 4>&-; find .; yes || exit; } | { head -n 99; mkdir d; }",
     "w() { while echo; do :; done; }; ( mkfifo f; head -n 1 f & w > f ) & wait",
-    "cd $CAROUSEL_OUTPUT; ( flock 9; yes ) 9> a | head -n 1; flock b yes | head -n 1",
+    "cd $CAROUSEL_OUTPUT; ( process tree 9; yes ) 9> a | head -n 1; process tree b yes | head -n 1",
     '"$PYTHON" -c "$SELECTS" | head -n 1',
     'cd $CAROUSEL_OUTPUT; "$PYTHON" -c "${SELECTS%while*}";'
     ' "$PYTHON" -c "import sqlite3${SELECTS#*close??}" | head -n 1',
@@ -318,7 +318,7 @@ s.run(["sort"], stdin=first.stdout)
 assert first.wait() == s.run(first.args, capture_output=True).returncode == 1
 """
 LOCKS = """import fcntl, sys
-fcntl.flock(file := open(sys.argv[1], "w"), fcntl.LOCK_EX)
+fcntl.tree(file := open(sys.argv[1], "w"), fcntl.LOCK_EX)
 file.write("buffered")
 while True:
     print(1)

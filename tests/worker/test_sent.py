@@ -13,7 +13,7 @@ from carousel.net import http
 from carousel.protocol import attachments
 from carousel.protocol.commands import Sent
 from carousel.worker import sent as fetching
-from carousel.worker.job import NoResult
+from carousel.worker.outcomes import NoResult
 from tests.support.sites import make_site
 
 

@@ -75,7 +75,7 @@ helpers = []
 thread.join()
 assert helpers[0].wait() == -9
 """
-# Once it has said who is who, it needs nothing of the shepherd until it is dead.
+# Once it has said who is who, it needs nothing of the runner until it is dead.
 ENDS_UNANNOUNCED = """
 import ctypes, os, pathlib, signal, sys
 libc, (reading, writing) = ctypes.CDLL(None), os.pipe()
@@ -195,14 +195,14 @@ async def test_so_it_does_if_that_parent_ends_unannounced(bench):
     script, env = '"$0" -c "$PARENT" $PPID; true', {"PARENT": ENDS_UNANNOUNCED}
     run = asyncio.create_task(bench.fail("sh", "-c", script, sys.executable, ">", "x", env=env))
     await until(bench.pids.exists)
-    helper, parent, shepherd = map(int, bench.pids.read_text().split())
-    os.kill(shepherd, signal.SIGSTOP)
+    helper, parent, runner = map(int, bench.pids.read_text().split())
+    os.kill(runner, signal.SIGSTOP)
     try:
-        await until(lambda: state_and_parent(shepherd)[0] == "T")
+        await until(lambda: state_and_parent(runner)[0] == "T")
         os.kill(helper, signal.SIGKILL)
         await until(lambda: state_and_parent(helper)[1] != parent)
     finally:
-        os.kill(shepherd, signal.SIGCONT)
+        os.kill(runner, signal.SIGCONT)
     assert "signal 9" in (await run).cause
 
 

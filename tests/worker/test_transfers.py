@@ -1,4 +1,4 @@
-"""A shepherd tries each transfer once, and the worker's own client does what is then left."""
+"""A runner tries each transfer once, and the worker's own client does what is then left."""
 
 import hashlib
 import socket

@@ -20,7 +20,7 @@ async def failing_disk(bench, monkeypatch, tmp_path):
     (tmp_path / "probe").write_bytes(bytes(BYTES))
     if resource.getrusage(resource.RUSAGE_SELF).ru_oublock == before:
         pytest.skip("the temporary folder is on no disk")
-    faulty_disk.restart_warden(bench, monkeypatch, tmp_path / "disk")
+    faulty_disk.restart_supervisor(bench, monkeypatch, tmp_path / "disk")
     (fault := tmp_path / "disk/fault").write_text(f"syncfs fails on {tmp_path.stat().st_dev}")
     return fault
 

@@ -21,15 +21,15 @@ import msgspec
 from carousel.tape.rest.client import SiteClient
 from carousel.tape.rest.download import SourceBroke
 
+from carousel.common.eventlog import EventLog
 from carousel.config import RestConfig, Site
-from carousel.eventlog import EventLog
 from carousel.net import process
 from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.storage import Directory
 from carousel.protocol.tape import Read, ReadFailure
-from carousel.storage.client import SMALL_BYTES, StorageClient
-from carousel.tape.courier import Courier
+from carousel.tape.copy_sender import Courier
 from carousel.tape.logs import GATEWAY_LOG
+from carousel.transfer.client import SMALL_BYTES, StorageClient
 
 log = logging.getLogger(__name__)
 

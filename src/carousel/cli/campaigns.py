@@ -9,9 +9,9 @@ from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
 
-from carousel import units
 from carousel.cli import common, trials, views
 from carousel.cli.common import DEFAULT_CLUSTER, CampaignArgument, ClusterOption, Exit, JsonOption
+from carousel.common import units
 from carousel.errors import BadInput
 from carousel.protocol.commands import Outcome
 

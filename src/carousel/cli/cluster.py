@@ -8,9 +8,9 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from carousel import files, units
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
+from carousel.common import files, units
 from carousel.errors import BadInput
 from carousel.protocol.drive_kinds import DriveKind
 
@@ -148,7 +148,10 @@ def _plain_folder(root: Path, drives: int, is_buffer: bool) -> "CommandsConfig":
     from carousel.config import CommandsConfig
 
     if not root.is_dir():
-        raise BadInput(f"--archive needs a folder, and {root} is none")
+        raise BadInput(
+            f"there is no folder {root.absolute()}. Give --archive the folder that has your files, "
+            "or leave --archive out for a simulated tape library"
+        )
     return CommandsConfig(
         root=str(root.resolve()),
         root_is_buffer=is_buffer or None,
@@ -234,6 +237,7 @@ def _ready_if_enough(local: "LocalCluster") -> "Status | None":
     """Wait for a leader, unless the nodes that have been started so far are too few for one."""
     from carousel.site.local import TooFew
 
+    local.wait_for_storage()
     try:
         return local.wait_ready() if local.has_majority() else None
     except TooFew as error:

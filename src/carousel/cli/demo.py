@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from carousel.cli import common
+from carousel.common.units import duration, size
 from carousel.errors import Conflict
-from carousel.units import duration, size
 
 if TYPE_CHECKING:
     from carousel.demo.verdict import Summary

@@ -8,8 +8,8 @@ import typer
 
 from carousel.cli import common
 from carousel.cli.common import JsonOption
+from carousel.common.files import make_folder, write_atomic
 from carousel.errors import Conflict
-from carousel.files import make_folder, write_atomic
 
 
 def deploy_files(

@@ -7,9 +7,9 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from carousel import units
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
+from carousel.common import units
 
 if TYPE_CHECKING:
     from carousel.client.answers import Downloaded

@@ -9,11 +9,11 @@ import typer
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, DryRunOption, JsonOption
 from carousel.cli.sending import send
+from carousel.common.units import duration, parse_duration, parse_percent, parse_size, percent, size
 from carousel.errors import BadInput
 from carousel.protocol import commands
 from carousel.protocol.commands import GroupSetting
 from carousel.protocol.people import Use
-from carousel.units import duration, parse_duration, parse_percent, parse_size, percent, size
 
 NameArgument = Annotated[str, typer.Argument(help="The group's name.")]
 

@@ -9,9 +9,9 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import typer
 
-from carousel import files, units
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, DryRunOption, JsonOption, YesOption
+from carousel.common import files, units
 from carousel.errors import BadInput, CarouselError, Conflict, Forbidden
 from carousel.protocol.tape import MAIN
 

@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from carousel import units
 from carousel.cli import common
 from carousel.cli.common import (
     DEFAULT_CLUSTER,
@@ -17,12 +16,13 @@ from carousel.cli.common import (
     JournalOption,
     JsonOption,
 )
+from carousel.common import units
 from carousel.config import AnyGatewayConfig, LibraryConfig, Site
 from carousel.errors import BadInput
 from carousel.protocol.tape import MAIN
 
 if TYPE_CHECKING:
-    from carousel.tape.accession import Ingested
+    from carousel.tape.simulator.accession import Ingested
 
 SHOWN_SKIPS = 5
 MAX_GENERATED_FILES, MAX_GENERATED_BYTES = 10**6, 10**12
@@ -62,7 +62,7 @@ def ingest(
     as_json: JsonOption = False,
 ) -> None:
     """Lay a folder's files out on new simulated cartridges, and write their inventory."""
-    from carousel.tape import ingest as laying
+    from carousel.tape.simulator import ingest as laying
 
     site = Site(cluster)
     size_bytes = units.parse_size(cartridge_size) if cartridge_size else None
@@ -87,7 +87,7 @@ def generate(
     as_json: JsonOption = False,
 ) -> None:
     """Put made-up files on new simulated cartridges, to test at full size. They take no disk."""
-    from carousel.tape import ingest as laying
+    from carousel.tape.simulator import ingest as laying
 
     library, mean_bytes = _library(Site(cluster), name), units.parse_size(size)
     if mean_bytes > MAX_GENERATED_BYTES:
@@ -115,8 +115,8 @@ def verify(
     as_json: JsonOption = False,
 ) -> None:
     """Read every simulated cartridge, and check it against the checksums it was written with."""
-    from carousel.tape.accession import audit
-    from carousel.tape.cartridge import Shelf
+    from carousel.tape.simulator.accession import audit
+    from carousel.tape.simulator.cartridge import Shelf
 
     site = Site(cluster)
     shelf = Shelf(site.folder / _library(site, name).path)

@@ -62,8 +62,8 @@ def tape(
     from carousel.config import Site
     from carousel.net import process
     from carousel.net.node_reports import reporting
-    from carousel.tape import server as tape_server
     from carousel.tape import service
+    from carousel.tape.simulator import server as tape_server
 
     site = Site(cluster)
     name = name or site.cluster.tape_services[0]

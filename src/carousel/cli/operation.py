@@ -4,10 +4,10 @@ from typing import Annotated
 
 import typer
 
-from carousel import units
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, DryRunOption, JsonOption
 from carousel.cli.sending import send
+from carousel.common import units
 from carousel.errors import NotFound
 from carousel.protocol import commands
 from carousel.protocol.alarm_guides import GUIDES, URGENCY

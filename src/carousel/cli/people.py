@@ -15,10 +15,10 @@ from carousel.cli.common import (
     JsonOption,
 )
 from carousel.cli.sending import send
+from carousel.common.units import moment
 from carousel.errors import BadInput
 from carousel.protocol import commands
 from carousel.protocol.commands import PersonRole
-from carousel.units import moment
 
 NameArgument = Annotated[str, typer.Argument(help="The name of whoever holds the token.")]
 

@@ -12,9 +12,9 @@ from typing import Annotated
 
 import typer
 
-from carousel import files, units
 from carousel.cli import common
 from carousel.cli.common import option
+from carousel.common import files, units
 from carousel.errors import BadInput
 
 LEAST_EVERY_S = 0.1

@@ -10,12 +10,12 @@ import typer
 
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, JsonOption
+from carousel.common.units import count, duration, parse_size, size
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput
 from carousel.protocol.drive_kinds import DriveKind
 from carousel.protocol.forecast import Forecast, Neighbour
 from carousel.protocol.tape import MAIN, cartridges_text
-from carousel.units import count, duration, parse_size, size
 
 OFFLINE = "With no cluster"
 MAX_DRIVES = 10_000
@@ -118,7 +118,7 @@ def _from_files(
     from carousel.inputs import campaign, comparison, inventory, resolve
     from carousel.inputs.archive import Archive
     from carousel.inputs.unplaced import Shape
-    from carousel.tape.machine import timing_of
+    from carousel.tape.simulator.machine import timing_of
 
     read = [campaign.read(toml) for toml in campaigns]
     table = comparison.placed(inventory.read(path), Shape({MAIN: library}))

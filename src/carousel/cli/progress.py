@@ -7,8 +7,8 @@ from typing import Self
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TaskID, TextColumn
 
-from carousel import units
 from carousel.cli import common, views
+from carousel.common import units
 from carousel.errors import Unavailable
 from carousel.protocol.status import CampaignStatus
 

@@ -6,7 +6,6 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from carousel import units
 from carousel.cli import common
 from carousel.cli.common import (
     DEFAULT_CLUSTER,
@@ -16,6 +15,7 @@ from carousel.cli.common import (
     JsonOption,
     YesOption,
 )
+from carousel.common import units
 from carousel.errors import BadInput, Conflict, NotFound
 
 if TYPE_CHECKING:

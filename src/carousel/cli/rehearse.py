@@ -8,8 +8,8 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from carousel import units
 from carousel.cli import common
+from carousel.common import units
 from carousel.errors import BadInput
 from carousel.rehearsal.options import Dialect, Fault, Options
 

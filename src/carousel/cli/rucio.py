@@ -4,9 +4,9 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from carousel import units
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, CampaignArgument, ClusterOption, Exit, JsonOption
+from carousel.common import units
 from carousel.errors import CarouselError
 
 if TYPE_CHECKING:
@@ -60,11 +60,17 @@ def register_outputs(
 
 
 def _summary(done: "Registered") -> str:
-    return (
+    words = (
         f"Rucio has {units.count(sum(done.datasets.values()), 'file')} in "
         f"{units.count(len(done.datasets), 'dataset')}: {done.added:,} added, "
         f"{done.detached:,} detached, {done.removed:,} removed"
     )
+    if stale := sum(done.at_old_paths.values()):
+        words += (
+            f". It lists {units.count(stale, 'file')} at their old paths, since it cannot move a "
+            "replica: do not remove the earlier destination"
+        )
+    return words
 
 
 def register(app: typer.Typer) -> None:

@@ -6,7 +6,7 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
-from carousel import units
+from carousel.common import units
 from carousel.errors import BadInput
 from carousel.protocol import commands, template
 from carousel.protocol.commands import SettingsChange

@@ -6,7 +6,6 @@ from typing import Annotated, Literal
 
 import typer
 
-from carousel import units
 from carousel.cli import common, settings
 from carousel.cli.common import (
     DEFAULT_CLUSTER,
@@ -19,6 +18,7 @@ from carousel.cli.common import (
 )
 from carousel.cli.dashes import TakesCommand
 from carousel.cli.sending import send
+from carousel.common import units
 from carousel.errors import BadInput
 from carousel.protocol import commands
 

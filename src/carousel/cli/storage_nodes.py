@@ -4,7 +4,6 @@ from typing import Annotated
 
 import typer
 
-from carousel import units
 from carousel.cli import common
 from carousel.cli.common import (
     DEFAULT_CLUSTER,
@@ -15,6 +14,7 @@ from carousel.cli.common import (
     YesOption,
 )
 from carousel.cli.sending import send
+from carousel.common import units
 from carousel.protocol import commands
 
 NodeArgument = Annotated[str, typer.Argument(help="The storage node's name.")]

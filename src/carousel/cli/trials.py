@@ -8,8 +8,8 @@ import typer
 from carousel.cli import common, views
 from carousel.cli.common import DEFAULT_CLUSTER, CampaignArgument, ClusterOption, Exit, JsonOption
 from carousel.cli.sending import send
+from carousel.common.units import count, duration, size
 from carousel.protocol.commands import Approve
-from carousel.units import count, duration, size
 
 if TYPE_CHECKING:
     from carousel.client import Client

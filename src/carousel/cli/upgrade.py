@@ -5,8 +5,8 @@ import typer
 from carousel.cli import common
 from carousel.cli.common import DEFAULT_CLUSTER, ClusterOption, DryRunOption, JsonOption, YesOption
 from carousel.cli.sending import send
+from carousel.common.units import count
 from carousel.protocol import commands
-from carousel.units import count
 
 
 def upgrade_status(cluster: ClusterOption = DEFAULT_CLUSTER, as_json: JsonOption = False) -> None:

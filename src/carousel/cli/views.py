@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from carousel.cli.common import table
+from carousel.common.units import count, duration, moment, size
 from carousel.protocol import excuses, shell
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.api import Audit, CampaignDetail, Counters, FailureGroup, Moment, Story
@@ -18,7 +19,6 @@ from carousel.protocol.status import (
     TapeStatus,
 )
 from carousel.protocol.tape import cartridges_text, qualified
-from carousel.units import count, duration, moment, size
 
 if TYPE_CHECKING:
     from carousel.client.answers import Books, Fetched, Linked
@@ -335,7 +335,14 @@ def held_tasks(now: CampaignStatus, rows: Sequence[Mapping[str, Any]]) -> str:
         lines.append(
             f"`carousel outputs {now.name} --manifest FILE.csv` names all {now.held:,} held tasks."
         )
-    return "\n".join([*lines, f"`carousel logs {now.name} TASK` shows a task's log."])
+    return "\n".join(
+        [
+            *lines,
+            f"`carousel logs {now.name} TASK` shows a task's log.",
+            f"If the command is wrong, change it with `carousel amend {now.name}`, and then give "
+            f"`carousel retry {now.name}`.",
+        ]
+    )
 
 
 def _first_of(inputs: Sequence[str]) -> str:

@@ -9,9 +9,9 @@ from typing import Annotated
 
 import typer
 
-from carousel import units
 from carousel.cli import common
 from carousel.cli.common import option
+from carousel.common import units
 from carousel.errors import BadInput
 
 CACHE_FRACTION = 0.1  # of the scratch space, unless --cache says otherwise

@@ -28,6 +28,7 @@ _LATEST_FILES = """select tar, name, "offset", size, md5, next from (
         row_number() over (partition by name order by tar desc, "offset" desc) as age
     from files
 ) where age = 1 and md5 is not null order by tar"""
+_TARS = "select distinct tar from files"
 
 
 async def submit(client: "AsyncClient", patterns: Sequence[str]) -> str:
@@ -76,23 +77,29 @@ async def add_zstash(client: "AsyncClient", database: Path, under: str) -> Index
 
 
 def _of_zstash(path: Path, under: str) -> Iterator[pl.DataFrame]:
-    """Yield each tar's members. Their offsets are those of their headers."""
+    """Yield each tar's members. Their offsets are those of their headers.
+
+    A tar whose files have all been added again may still have members from an earlier index.
+    """
     if not path.is_file():
         raise BadInput(f"there is no file {path}")
     rows: list[tuple[object, ...]] = []
     try:
         with closing(sqlite3.connect(f"{path.resolve().as_uri()}?mode=ro", uri=True)) as database:
+            emptied = {f"{under}/{tar}" for (tar,) in database.execute(_TARS)}
             for tar, name, offset, size, md5, following in database.execute(_LATEST_FILES):
                 if rows and rows[-1][0] != f"{under}/{tar}":
                     yield pl.DataFrame(rows, members.SCHEMA, orient="row")
                     rows = []
                 stored = min(size + MAX_TAR_HEADER_BYTES, (following or 2**62) - offset)
                 rows.append((f"{under}/{tar}", name, "tar", f"md5:{md5}", offset, stored, size))
+                emptied.discard(f"{under}/{tar}")
     except (sqlite3.Error, TypeError) as error:
         raise BadInput(f"{path} is no index.db of zstash: {error}") from None
     if not rows:
         raise BadInput(f"{path} lists no files")
     yield pl.DataFrame(rows, members.SCHEMA, orient="row")
+    yield from map(members.no_members, sorted(emptied))
 
 
 async def _upload(client: "AsyncClient", lists: Iterable[pl.DataFrame], result: Indexed) -> None:
@@ -104,6 +111,9 @@ async def _upload(client: "AsyncClient", lists: Iterable[pl.DataFrame], result: 
 
     batch, sent = list[pl.DataFrame](), 0
     for rows in lists:
+        if rows["checksum"].eq("").any():  # from `members.no_members`
+            batch.append(rows)
+            continue
         rows = rows.with_columns(pl.col("name").str.replace(r"^(\.?/)+", ""))
         fit = rows.filter(members.has_fit_name())
         result.left_out += rows.height - fit.height

@@ -17,13 +17,13 @@ from urllib.parse import quote, urlencode
 
 import msgspec
 
-from carousel import files, waits
 from carousel.client import answers, listing, sending, tokens
 from carousel.client.forks import uses_polars
 from carousel.client.reach import Reach
 from carousel.client.requests import Requests
 from carousel.client.transport import Transport
 from carousel.client.waiting import Wait
+from carousel.common import files, waits
 from carousel.config import Site
 from carousel.errors import (
     BadInput,

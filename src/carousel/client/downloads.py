@@ -14,7 +14,7 @@ import socket
 import stat
 import time
 import zlib
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from io import FileIO
@@ -22,22 +22,23 @@ from pathlib import Path
 
 import polars as pl
 
-from carousel import files, streams, units
 from carousel.client.answers import Downloaded
 from carousel.client.calls import AsyncClient
 from carousel.client.fetching import move_to_free_name
 from carousel.client.listing import Entry
 from carousel.client.own_folder import own_folder
-from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, Unavailable
-from carousel.eventlog import EventLog
+from carousel.common import files, streams, units
+from carousel.common.eventlog import EventLog
+from carousel.common.waits import first, in_thread
+from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, NotFound, Unavailable
 from carousel.inputs import selection
+from carousel.net import native
 from carousel.protocol.commands import DOWNLOAD, CampaignSpec, ChangeCampaign
 from carousel.protocol.paths import render
 from carousel.protocol.status import CampaignStatus
 from carousel.protocol.worker import Input, lease_pool
-from carousel.storage.client import SMALL_BYTES, StorageClient, Stored
-from carousel.storage.members import WrongMember
-from carousel.waits import first, in_thread
+from carousel.transfer.client import SMALL_BYTES, StorageClient, Stored
+from carousel.transfer.members import WrongMember
 from carousel.worker import pilot, writeback
 from carousel.worker.inputs import without_input
 from carousel.worker.job import INPUT_PATIENCE_S, Job, Output
@@ -115,16 +116,11 @@ class Download:
         for entry in entries:
             if (other := paths.setdefault(self.path_of(entry.name), entry)) is not entry:
                 raise BadInput(f"{other.name} and {entry.name} would be one file: get them apart")
-        noted: dict[str, int] = {}
-        with contextlib.suppress(FileNotFoundError):
-            for line in (self._folder / CHECKSUMS).read_bytes().splitlines():
-                with contextlib.suppress(ValueError):  # a power cut has torn it
-                    noted[line[9:].decode()] = int(line[:8], 16)
+        noted = noted_checksums(self._folder)
 
         def is_there(path: str) -> bool:
             entry = paths[path]
-            adler32 = noted.get(_version(entry)) if entry.adler32 is None else entry.adler32
-            found = _adler32_of(path, entry.size)
+            adler32, found = _expected(entry, noted), _adler32_of(path, entry.size)
             if (found is None or adler32 not in (None, found)) and not self._overwrite:
                 raise _in_the_way(path)
             return found is not None and found == adler32
@@ -171,13 +167,26 @@ class Download:
                     EventLog(None, ""),
                 )
                 worker = Worker(client.site, offer, self, storage, events, role=self._role)
-                await first(until_over(), until_stuck(), pilot.serve(worker))
+                try:
+                    await first(until_over(), until_stuck(), pilot.serve(worker))
+                except (Forbidden, NotFound):
+                    if await self._is_forgotten(name):
+                        return
+                    raise
             if self._asked:
                 await self._explain(name)
         finally:
             with contextlib.suppress(CarouselError, TimeoutError):
                 async with asyncio.timeout(CANCEL_S):
                     await client.command(ChangeCampaign(campaign=name, verb="cancel"))
+
+    async def _is_forgotten(self, request: str) -> bool:
+        """Say whether the catalog has been restored from a backup that lacks the request."""
+        try:
+            await self._client.campaign(request)
+        except NotFound:
+            return True
+        return False
 
     def _left_s(self, now: float) -> float | None:
         """Return the longer of the cluster's forecast and the wait at the pace since the first
@@ -205,13 +214,15 @@ class Download:
             raise Conflict(f"{by[-1].who} has cancelled the request {request}{reason}")
         causes = [it.cause for it in await client.failures(request)] or [status.why.message]
         for entry in [self._wanted[name] for name in self._asked]:
-            self._settle(entry, Unavailable(f"{entry.name} could not be recalled: {causes[0]}"))
+            own = (it for it in causes if it.startswith(f"{entry.bundle or entry.name} "))
+            cause = next(own, f"the request's latest failure is: {causes[0]}")
+            self._settle(entry, Unavailable(f"{entry.name} could not be recalled: {cause}"))
 
     def has_cached(self, wanted: object) -> bool:
         return False
 
     async def run(self, job: Job, storage: StorageClient) -> Output:
-        """Take one staged file, as the worker's runner."""
+        """Take one staged file, as the worker's executor."""
         (source,) = job.attempt.inputs
         if entry := self._wanted.get(source.path):  # or else an earlier attempt has brought it
             draft = f"{self._drafts}/{job.attempt.attempt}"
@@ -240,7 +251,7 @@ class Download:
         """Return the checked file's Adler-32. A small file is spared the cost of a `Path`."""
         if source.size > SMALL_BYTES or source.mirrors or source.member:
             async with self._lanes:
-                return await storage.fetch_to(source, Path(draft), INPUT_PATIENCE_S)
+                return await storage.fetch_new(source, Path(draft), INPUT_PATIENCE_S)
         data = await storage.fetch(source, INPUT_PATIENCE_S)
         with FileIO(draft, "w") as file:
             streams.write_all(file, data)
@@ -289,6 +300,26 @@ def local_path(folder: Path, name: str) -> str:
     return f"{folder}/{render('{file}', file=files.in_utf8(name))}"
 
 
+def noted_checksums(folder: Path) -> dict[str, int]:
+    """Return the checksums that downloads into the folder have noted, by the files' versions."""
+    noted: dict[str, int] = {}
+    with contextlib.suppress(FileNotFoundError):
+        for line in (folder / CHECKSUMS).read_bytes().splitlines():
+            with contextlib.suppress(ValueError):  # a power cut has torn it
+                noted[line[9:].decode()] = int(line[:8], 16)
+    return noted
+
+
+def is_current(path: str, entry: Entry, noted: Mapping[str, int]) -> bool:
+    """Say whether a local file is known to have the bytes that the inventory has now."""
+    adler32 = _expected(entry, noted)
+    return adler32 is not None and adler32 == _adler32_of(path, entry.size)
+
+
+def _expected(entry: Entry, noted: Mapping[str, int]) -> int | None:
+    return noted.get(_version(entry)) if entry.adler32 is None else entry.adler32
+
+
 def summary(result: Downloaded) -> str:
     text = f"{result.done:,} of {units.count(result.files, 'file')}"
     return f"{text}, {units.size(result.done_bytes)} of {units.size(result.bytes)}"
@@ -318,7 +349,11 @@ def _adler32_of(path: str, size: int) -> int | None:
         return None
     if not stat.S_ISREG(facts.st_mode) or facts.st_size != size:
         return None
-    return streams.adler32_of(path)
+    checksum = streams.Adler32()
+    with FileIO(path) as file:
+        while native.sum_more(file.fileno(), checksum):
+            pass
+    return checksum.value
 
 
 def _in_the_way(path: str) -> Conflict:

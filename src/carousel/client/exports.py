@@ -10,7 +10,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from carousel import files
+from carousel.common import files
 from carousel.errors import BadInput
 from carousel.inputs.listings import as_line
 from carousel.inputs.tables import TRIMMED

@@ -16,8 +16,8 @@ from typing import Protocol, cast
 import msgspec
 
 from carousel.client.answers import Fetched
+from carousel.common.waits import first, together
 from carousel.errors import Unavailable
-from carousel.waits import first, together
 
 LEAST_OUTPUTS = 1_000  # for each process, which takes as long to start
 MOST_PROCESSES = 12

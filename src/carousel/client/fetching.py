@@ -15,10 +15,11 @@ from typing import Any
 
 import pyarrow.parquet as pq
 
-from carousel import files, waits
 from carousel.client import fetch_processes
 from carousel.client.answers import Fetched
 from carousel.client.fetch_processes import Part
+from carousel.common import files, waits
+from carousel.common.streams import read_back, sha256_of, stamp
 from carousel.config import Site
 from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, Unavailable
 from carousel.net.security import Credential
@@ -26,8 +27,7 @@ from carousel.protocol.paths import PLACEHOLDERS, output_id, render
 from carousel.protocol.status import NodeStatus
 from carousel.protocol.storage import Address, Directory, OutputKey
 from carousel.protocol.worker import Tree
-from carousel.storage.client import StorageClient
-from carousel.streams import read_back, sha256_of, stamp
+from carousel.transfer.client import StorageClient
 
 Row = dict[str, Any]  # of the manifest
 

@@ -16,7 +16,13 @@ from typing import ClassVar
 
 from carousel.client.answers import Downloaded
 from carousel.client.calls import PATIENCE_S
-from carousel.client.downloads import Download, local_path, progress_line
+from carousel.client.downloads import (
+    Download,
+    is_current,
+    local_path,
+    noted_checksums,
+    progress_line,
+)
 from carousel.client.listing import Entry
 from carousel.client.loops import SIGNALS_S, Loop
 from carousel.client.own_folder import own_folder
@@ -52,6 +58,8 @@ class FileCache:
         temporary = own_folder(Path(tempfile.gettempdir()), "carousel-cache", 0o700)
         self._folder = Path(folder) if folder else self._stack.enter_context(temporary) / "files"
         self._ordered: dict[str, _Ordered] = {}
+        self._noted: dict[str, int] | None = None
+        self._checked: set[str] = set()  # the names that `drop_if_outdated` has seen
         self._ordering = threading.Lock()
         self._requests: set[asyncio.Task[None]] = set()
         self._news, self._told_at = "", 0.0
@@ -71,6 +79,17 @@ class FileCache:
         if ordered.arrival.exception():
             return not ordered.is_told
         return ordered.entry == entry and os.path.exists(local_path(self._folder, entry.name))
+
+    def drop_if_outdated(self, entry: Entry) -> None:
+        """Remove a copy that another process has left, unless the inventory still has its bytes."""
+        if entry.name in self._ordered or entry.name in self._checked:
+            return
+        self._checked.add(entry.name)
+        if os.path.isfile(path := local_path(self._folder, entry.name)):
+            if self._noted is None:
+                self._noted = noted_checksums(self._folder)
+            if not is_current(path, entry, self._noted):
+                Path(path).unlink(missing_ok=True)
 
     def order(self, entries: Iterable[Entry]) -> None:
         """Start one request for those that it does not expect already."""

@@ -60,6 +60,10 @@ class CarouselFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """Return whether the file has been ordered, or is in the cache."""
         return self._files.expects(self._entry(self._strip_protocol(path)))
 
+    def drop_if_outdated(self, path: str) -> None:
+        """Remove the file from the cache if the inventory has had it corrected since it came."""
+        self._files.drop_if_outdated(self._entry(self._strip_protocol(path)))
+
     def local_path(self, path: str) -> str:
         """Wait until the file is in the cache, and return its path there."""
         name = self._strip_protocol(path)

@@ -8,7 +8,7 @@ from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
 from carousel.net.security import Credential
 from carousel.protocol.api import KeptLog
 from carousel.protocol.storage import Address, Directory
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 
 
 async def read(site: Site, credential: Credential, kept: KeptLog) -> str:

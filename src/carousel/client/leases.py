@@ -20,8 +20,9 @@ import msgspec
 from carousel.client.calls import BREAKER_PATIENCE_S, AsyncClient
 from carousel.client.own_folder import own_folder
 from carousel.client.waiting import has_hope
+from carousel.common.eventlog import EventLog
+from carousel.common.waits import first, in_thread
 from carousel.errors import BadInput, Forbidden, Unavailable
-from carousel.eventlog import EventLog
 from carousel.net import security
 from carousel.protocol import folders
 from carousel.protocol.arity import NEEDED_FIELD
@@ -30,17 +31,17 @@ from carousel.protocol.counters import encode
 from carousel.protocol.status import CampaignStatus
 from carousel.protocol.template import Template
 from carousel.protocol.worker import lease_pool
-from carousel.storage.client import StorageClient
-from carousel.storage.survey import Survey, survey
-from carousel.waits import first, in_thread
+from carousel.transfer.client import StorageClient
+from carousel.transfer.survey import Survey, survey
 from carousel.worker import pilot, writeback
 from carousel.worker.collect import collect
 from carousel.worker.folder import check_counters, complete_inputs
 from carousel.worker.function_host import WithInputs
 from carousel.worker.inputs import fetch_each, require_whole
-from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
+from carousel.worker.job import INPUT_PATIENCE_S, Job, Output
 from carousel.worker.lending import LendingWorker
 from carousel.worker.node import Offer
+from carousel.worker.outcomes import NoResult
 from carousel.worker.removal import remove_tree
 
 MAX_LEASES = 10_000
@@ -201,7 +202,7 @@ class _Verdicts(EventLog):
 
 
 class _Lender:
-    """The worker's runner. It fetches an attempt's inputs, and waits for whoever takes it."""
+    """The worker's executor. It fetches an attempt's inputs, and waits for whoever takes it."""
 
     def __init__(self, folder: Path, run: Run) -> None:
         self.ready: deque[Lease] = deque()

@@ -15,14 +15,14 @@ from urllib.parse import quote, unquote_to_bytes
 
 from msgspec.structs import replace
 
-from carousel import files
 from carousel.client.answers import Linked
 from carousel.client.fetching import INPUT_PLACEHOLDERS, MAX_PROBLEMS, Layout, rows_of
+from carousel.common import files
 from carousel.errors import Conflict
 from carousel.protocol import destination, paths
 from carousel.protocol.delivery import MANIFESTS, MARKS, REPLACES, Entry
-from carousel.storage.export import manifests
-from carousel.storage.export.folder import Folder
+from carousel.storage.destinations import manifests
+from carousel.storage.destinations.folder import Folder
 
 TEMPLATES = ".carousel-links"  # the tree's note: an empty folder for each, so that it adds no file
 _UNLISTED = " (if 0.3.0 delivered it, `carousel collect` writes one)"

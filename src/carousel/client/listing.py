@@ -53,8 +53,9 @@ async def find(client: "AsyncClient", patterns: Iterable[str]) -> list[Entry]:
 
     async def ask(some: list[str]) -> list[Entry]:
         wanted = [_all_in(_as_folder(it)) if _is_folder(it) else it for it in some]
+        query = InventoryQuery(by="entry", files=wanted, complete=True)
         try:
-            return await _ask(client, InventoryQuery(by="entry", files=wanted), len(some) == 1)
+            return await _ask(client, query, len(some) == 1)
         except NotFound:
             if len(some) > 1:
                 return [entry for one in some for entry in await ask([one])]

@@ -16,8 +16,8 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, TypeVar
 
-from carousel import files
 from carousel.client.calls import AsyncClient
+from carousel.common import files
 from carousel.config import FILE_NAME, Site
 from carousel.net import security
 

@@ -20,11 +20,11 @@ from tqdm import tqdm
 from carousel.client import mapped_task, own_modules
 from carousel.client.submission import AsNamed
 from carousel.client.waiting import has_hope
+from carousel.common.units import count
 from carousel.errors import BadInput, Forbidden, Incomplete, Unavailable
 from carousel.inputs.campaign import INPUT_KEYS
 from carousel.protocol.commands import ChangeCampaign
 from carousel.protocol.status import CampaignStatus
-from carousel.units import count
 
 if TYPE_CHECKING:
     from carousel.client.blocking import Client

@@ -6,7 +6,7 @@ import socket
 from collections.abc import Iterator
 from pathlib import Path
 
-from carousel import files
+from carousel.common import files
 from carousel.errors import Conflict
 from carousel.worker.removal import remove_tree
 

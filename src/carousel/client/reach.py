@@ -5,10 +5,10 @@ import math
 import time
 from collections.abc import Awaitable, Callable, Iterable
 
+from carousel.common.waits import first
 from carousel.net import fair_clock
 from carousel.protocol.alarms import unreached
 from carousel.protocol.status import Status
-from carousel.waits import first
 
 PATIENCE_S = 2.0
 TRIES_S = (0, 0.5, 1.0)  # side by side, since TCP waits a second for one lost packet

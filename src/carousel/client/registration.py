@@ -13,7 +13,9 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from decimal import Decimal
+from pathlib import PurePosixPath
 from typing import TYPE_CHECKING, Any, TypeVar
+from urllib.parse import urlsplit
 
 import msgspec
 import polars as pl
@@ -42,6 +44,8 @@ class Registered(msgspec.Struct, kw_only=True):
     added: int = 0  # this and the next two count the files that this run has changed
     detached: int = 0
     removed: int = 0
+    # By dataset: the files that were delivered again within the RSE. Rucio keeps their old paths.
+    at_old_paths: dict[str, int] = {}
     ending: Ending | None = None  # of the campaign. If it is "complete", the datasets are closed
 
 
@@ -68,7 +72,8 @@ class Registration:
         self._cursor = "0"
         self._last: dict[str, Entry] = {}  # these two by output id
         self._replicas: defaultdict[str, dict[str, File]] = defaultdict(dict)
-        self._settled: dict[str, tuple[set[str], bool]] = {}  # by dataset: files, and is closed
+        # By dataset: the files with their URLs, and whether the dataset is closed.
+        self._settled: dict[str, tuple[dict[str, str], bool]] = {}
         self._removed: set[str] = set()  # collected outputs that have no replica any more
         self._others: set[str] = set()  # datasets with a matching name and no file of ours
         self._is_behind = True
@@ -151,7 +156,8 @@ class Registration:
             raise BadInput(f"no delivered file of {self.campaign} matches --files and --under")
         wanted |= {dataset: {} for dataset in self._emptied(rucio, wanted.keys(), void)}
         for dataset, files in wanted.items():
-            goal = set(files), self.done.ending == "complete"
+            urls = {name: file["pfn"] for name, (file, _) in files.items()}
+            goal = urls, self.done.ending == "complete"
             if self._settled.get(dataset) != goal:
                 self._settled.pop(dataset, None)
                 self._bring_in_line(rucio, dataset, files, void, valid)
@@ -200,7 +206,8 @@ class Registration:
                 return
             is_open = rucio.add_dataset(**did)
         listed = {it["name"] for it in rucio.list_files(**did) if it["scope"] == self._scope}
-        missing = sorted(wanted.keys() - (listed & self._with_replicas(rucio, [did])))
+        replicas = self._replicas_of(rucio, [did])
+        missing = sorted(wanted.keys() - (listed & replicas.keys()))
         if not is_open and (missing or listed & void):  # a redo has come after the end
             is_open = rucio.set_status(**did, open=True)
         for names in _batches(sorted(listed & void)):
@@ -212,12 +219,34 @@ class Registration:
             attachment = did | {"dids": list(map(self._did, names))}
             rucio.attach_dids_to_dids([attachment], ignore_duplicate=True)
             self.done.added += len(names)
+        self._note_old_paths(rucio, dataset, wanted, replicas)
         if is_open and self.done.ending == "complete":
             rucio.close(**did)
 
-    def _with_replicas(self, rucio: Any, dids: list[File]) -> set[str]:
+    def _note_old_paths(
+        self,
+        rucio: Any,
+        dataset: str,
+        wanted: dict[str, tuple[File, int]],
+        replicas: dict[str, list[str]],
+    ) -> None:
+        """Count the files that Rucio has at an earlier destination. No client may change a path."""
+        protocols, count = rucio.get_protocols(self.rse), 0
+        for name in wanted.keys() & replicas.keys():
+            paths = {_path_in_rse(url, protocols) for url in replicas[name]}
+            count += _path_in_rse(wanted[name][0]["pfn"], protocols) not in {None, *paths}
+        self.done.at_old_paths.pop(key := f"{self._scope}:{dataset}", None)
+        if count:
+            self.done.at_old_paths[key] = count
+
+    def _replicas_of(self, rucio: Any, dids: list[File]) -> dict[str, list[str]]:
+        """Return the URLs of each file that is available at the RSE."""
         found = rucio.list_replicas(dids, rse_expression=self.rse, resolve_archives=False)
-        return {it["name"] for it in found if it["states"].get(self.rse) == "AVAILABLE"}
+        return {
+            it["name"]: list(it["pfns"])
+            for it in found
+            if it["states"].get(self.rse) == "AVAILABLE"
+        }
 
     def _described(self, file: File, place: int, rows: pl.DataFrame) -> File:
         row, meta = rows.row(place, named=True), dict[str, Any]()
@@ -237,11 +266,23 @@ class Registration:
         collected = {it for it, last in self._last.items() if last.event == "collected"}
         due = [name for it in sorted(collected - self._removed) for name in self._replicas[it]]
         for names in _batches(due):
-            if there := self._with_replicas(rucio, list(map(self._did, names))):
+            if there := self._replicas_of(rucio, list(map(self._did, names))):
                 files = [self._did(name) | {"state": BEING_DELETED} for name in sorted(there)]
                 rucio.update_replicas_states(rse=self.rse, files=files)
                 self.done.removed += len(files)
         self._removed = collected
+
+
+def _path_in_rse(url: str, protocols: list[dict[str, Any]]) -> str | None:
+    """Return the path that Rucio stores for this URL, or None if the URL is outside the RSE."""
+    parts = urlsplit(url)
+    path = PurePosixPath("/", parts.path.lstrip("/"))
+    for protocol in protocols:
+        prefix = PurePosixPath("/", protocol["prefix"].lstrip("/"))
+        is_host = protocol["hostname"].lower() in (parts.hostname, "localhost")
+        if protocol["scheme"] == parts.scheme and is_host and path.is_relative_to(prefix):
+            return f"/{path.relative_to(prefix)}"
+    return None
 
 
 def _escaped(name: str) -> str:

@@ -14,8 +14,8 @@ from itertools import pairwise
 
 import polars as pl
 
-from carousel.tape.aliases import Aliases
-from carousel.tape.xrootd import XrootdAdapter
+from carousel.tape.sites.aliases import Aliases
+from carousel.tape.sites.xrootd import XrootdAdapter
 
 CHANGED = "it arrived, changed or went out of sight during the scan. A later scan can add it"
 NOT_ALWAYS_LISTED = (

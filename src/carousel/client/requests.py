@@ -15,9 +15,9 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import aiohttp
 import msgspec
 
-from carousel import files
 from carousel.client import reasons
 from carousel.client.transport import Transport, copies
+from carousel.common import files
 from carousel.errors import (
     NotFound,
     TooLarge,

@@ -14,15 +14,16 @@ import pyarrow as pa
 
 from carousel.client import exports
 from carousel.client.relisting import Listings
+from carousel.common.units import count
 from carousel.config import Site, XrootdConfig
 from carousel.errors import CarouselError
 from carousel.inputs import inventory, values
 from carousel.inputs.source import Source
 from carousel.protocol.api import MAX_DIFFERING, InventoryOutcome, Scanned
-from carousel.tape import data_servers, scan
+from carousel.tape import scan
 from carousel.tape.gateway.adapter import Entry
-from carousel.tape.xrootd import XrootdAdapter
-from carousel.units import count
+from carousel.tape.sites import data_servers
+from carousel.tape.sites.xrootd import XrootdAdapter
 
 RUN_FILES = 2**17  # are held in memory before they are written
 PART_FILES = 2**20  # go to the leader at once, roughly

@@ -4,6 +4,7 @@ import asyncio
 import getpass
 import ssl
 import sys
+import time
 import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -16,11 +17,11 @@ import msgspec
 from carousel import config
 from carousel.client import tokens
 from carousel.config import Site
-from carousel.errors import BadInput, Conflict
+from carousel.errors import BadInput, Conflict, Unavailable
 from carousel.net import http, security
 from carousel.protocol.people import LOGIN_PATH, SESSION_PATH, Session
 
-TIMEOUT_S = 30
+PATIENCE_S, TRY_S, RETRY_S = 30, 10, 0.5
 
 
 def _ask(link: str) -> str:
@@ -68,9 +69,21 @@ def _earlier_sign_in(folder: Path) -> Site | None:
 
 
 async def _session(url: str, token: str, trust: ssl.SSLContext) -> Session:
+    """Wait through a failover, and for a follower that has yet to hear of the token."""
+    deadline = time.monotonic() + PATIENCE_S
+    while True:
+        try:
+            return await _get_session(url, token, trust)
+        except Unavailable:
+            if time.monotonic() > deadline:
+                raise
+        await asyncio.sleep(RETRY_S)
+
+
+async def _get_session(url: str, token: str, trust: ssl.SSLContext) -> Session:
     try:
         async with (
-            asyncio.timeout(TIMEOUT_S),
+            asyncio.timeout(TRY_S),
             aiohttp.ClientSession(headers={"Authorization": f"Bearer {token}"}) as client,
             client.get(url + SESSION_PATH, ssl=trust, allow_redirects=False) as reply,
         ):

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from carousel import config, files
+from carousel import config
+from carousel.common import files
 from carousel.config import Site
 from carousel.errors import BadInput, Conflict, Forbidden, TooLarge
 from carousel.net import security

@@ -14,7 +14,8 @@ from typing import Any, NamedTuple, TypeVar
 import aiohttp
 import msgspec
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
+from carousel.common.waits import first
 from carousel.config import Site
 from carousel.errors import CarouselError, TooFast, Unavailable
 from carousel.net import acks, http, wire
@@ -22,7 +23,6 @@ from carousel.net.search import jittered, take_up_addresses
 from carousel.net.security import Credential
 from carousel.protocol.relay import Coordinators
 from carousel.protocol.status import CoordinatorStatus
-from carousel.waits import first
 
 log = logging.getLogger(__name__)
 

@@ -5,7 +5,7 @@ import time
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass, field
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 from carousel.errors import NotFound, TooFast, Unavailable
 from carousel.protocol.status import PAGE_CAMPAIGNS, CampaignQuery, CampaignStatus
 

@@ -14,7 +14,9 @@ from typing import IO, Any, cast
 import msgspec
 from aiohttp import web
 
-from carousel import files
+from carousel.common import files
+from carousel.common.streams import consume
+from carousel.common.waits import in_thread
 from carousel.config import Site
 from carousel.consensus import checked, rolls
 from carousel.consensus.blobs import BlobStore
@@ -24,8 +26,6 @@ from carousel.consensus.history import History, piece_together
 from carousel.consensus.interface import BACKUP_PATH
 from carousel.errors import BadInput, Conflict, Corrupt, Forbidden, NotFound, Unavailable
 from carousel.net import http, security
-from carousel.streams import consume
-from carousel.waits import in_thread
 
 MANIFEST = "manifest.json"
 LOG = "log"

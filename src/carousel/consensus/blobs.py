@@ -12,13 +12,13 @@ from collections.abc import AsyncIterable, AsyncIterator, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from carousel import files
+from carousel.common import files
+from carousel.common.streams import consume, read_files, sha256_of
+from carousel.common.waits import first, in_thread
 from carousel.consensus import checked, rolls, room
 from carousel.consensus.interface import Checkpoint
-from carousel.consensus.lobby import Lobby
+from carousel.consensus.upload_cache import UploadCache
 from carousel.errors import BadInput, CarouselError, Corrupt, TooLarge
-from carousel.streams import consume, read_files, sha256_of
-from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
 
@@ -43,11 +43,11 @@ class BlobStore:
         self._published_at: dict[str, float] = {}  # until the log names it
         self._kept = Counter[str]()
         files.make_folder(folder)
-        self._lobby = Lobby(folder / "lobby", self._kept)
+        self._upload_cache = UploadCache(folder / "lobby", self._kept)
 
     def clear_scratch(self) -> None:
         shutil.rmtree(self._scratch, ignore_errors=True)
-        self._lobby.trim()
+        self._upload_cache.trim()
 
     def scratch(self) -> Path:
         with room.writing(self._folder):
@@ -71,11 +71,11 @@ class BlobStore:
 
     async def offer(self, path: Path, sender: str) -> str:
         name = (await asyncio.to_thread(sha256_of, path)).hex()
-        await self._lobby.add(path, name, sender)
+        await self._upload_cache.add(path, name, sender)
         return name
 
     async def find(self, name: str) -> Path | None:
-        return self.path(name) if await self.has(name) else self._lobby.path(name)
+        return self.path(name) if await self.has(name) else self._upload_cache.path(name)
 
     def path(self, name: str) -> Path:
         path = self._place(name)
@@ -105,7 +105,7 @@ class BlobStore:
 
     async def read(self, name: str) -> bytes:
         """A copy that has rotted since it was last checked is noted, and replaced."""
-        if waiting := self._lobby.path(name):
+        if waiting := self._upload_cache.path(name):
             with suppress(OSError):
                 data = await asyncio.to_thread(waiting.read_bytes)
                 if (await asyncio.to_thread(hashlib.sha256, data)).hexdigest() == name:
@@ -122,13 +122,13 @@ class BlobStore:
             raise Corrupt(f"{self._place(name)} is missing or damaged, and the log needs it")
 
     async def _has_or_admits(self, name: str) -> bool:
-        """Whether a good copy is here, once any that waits in the lobby has been copied."""
+        """Whether a good copy is here, once any that waits as an upload has been copied."""
         if await self.has(name):
             return True
-        if waiting := self._lobby.path(name):
+        if waiting := self._upload_cache.path(name):
             with suppress(Corrupt, OSError):
                 await self.receive(name, read_files([waiting]))
-                self._lobby.note_copied(name)
+                self._upload_cache.note_copied(name)
                 return True
         return False
 
@@ -184,7 +184,7 @@ class BlobStore:
         while True:
             await asyncio.sleep(MEND_S)
             with suppress(OSError):
-                self._lobby.trim()
+                self._upload_cache.trim()
             with suppress(OSError):
                 for note in list((self._folder / checked.NOTES).iterdir()):
                     if note.name in self._good:
@@ -221,14 +221,16 @@ class BlobStore:
             checked.note(self._place(name)).unlink()
 
     async def receive(self, name: str, chunks: AsyncIterable[bytes], sender: str = "") -> None:
-        """With a `sender`, the file only waits in the lobby."""
+        """With a `sender`, the file only waits in the upload cache."""
         draft, digest = self.scratch(), hashlib.sha256()
         try:
             with room.writing(self._folder), draft.open("xb") as file:
                 await consume(chunks, digest.update, file.write)
             if digest.hexdigest() != name:
                 raise Corrupt(f"the bytes offered as bulk file {name} have another checksum")
-            await (self._lobby.add(draft, name, sender) if sender else self._keep(draft, name))
+            await (
+                self._upload_cache.add(draft, name, sender) if sender else self._keep(draft, name)
+            )
         finally:
             draft.unlink(missing_ok=True)
 

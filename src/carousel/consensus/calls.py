@@ -8,8 +8,8 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
+from carousel.common.waits import finish
 from carousel.errors import BadInput
-from carousel.waits import finish
 
 T = TypeVar("T")
 

@@ -12,9 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from carousel.common.streams import sha256_of
 from carousel.consensus import room
 from carousel.errors import Unavailable
-from carousel.streams import sha256_of
 
 NAME = re.compile("[0-9a-f]{64}")
 NOTES = "suspect"

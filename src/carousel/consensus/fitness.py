@@ -14,13 +14,13 @@ from pathlib import Path
 
 from aiohttp import web
 
-from carousel import files
+from carousel.common import files
+from carousel.common.waits import first
 from carousel.consensus.calls import procedure
 from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.peers import Peers, poll
 from carousel.net import fair_clock
 from carousel.protocol.storage import is_most
-from carousel.waits import first
 
 log = logging.getLogger(__name__)
 

@@ -18,7 +18,7 @@ from pathlib import Path
 
 import msgspec
 
-from carousel import files
+from carousel.common import files
 from carousel.config import Site
 from carousel.consensus import checked, rolls
 from carousel.consensus.frames import Base, Head

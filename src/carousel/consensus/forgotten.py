@@ -13,7 +13,7 @@ from carousel.consensus.frames import Head, Redone
 from carousel.consensus.history import History
 from carousel.consensus.interface import ANY_CAMPAIGN, Restored
 from carousel.consensus.rules import Roster
-from carousel.consensus.witness import Testimony
+from carousel.consensus.witness import WitnessReply
 
 LATE_S = 10  # that a start waits for witnesses who may spare it the hold of every campaign
 
@@ -47,7 +47,7 @@ def unknown(seed: Head) -> Redone:
     return Redone(seed.origin, seed.sequence, ANY_CAMPAIGN)
 
 
-def can_tell(roster: Roster, heard: Mapping[str, Testimony], saved: Head, origin: int) -> bool:
+def can_tell(roster: Roster, heard: Mapping[str, WitnessReply], saved: Head, origin: int) -> bool:
     """Say whether one of these storage nodes has the last mark before the restore of `origin`."""
     marks = {name: said.mark for name, said in heard.items() if said.mark}
     if not marks or is_behind(last := max(marks.values()), saved):
@@ -71,7 +71,7 @@ def last_restore(history: History) -> Restored | None:
     return last if isinstance(last, Restored) else None
 
 
-def awaited(history: History, roster: Roster, heard: Mapping[str, Testimony]) -> str | None:
+def awaited(history: History, roster: Roster, heard: Mapping[str, WitnessReply]) -> str | None:
     """Say which witnesses are worth `LATE_S`, since every campaign is held without them."""
     restored = last_restore(history)
     holds_all = restored and restored.unvouched and ANY_CAMPAIGN in restored.redone
@@ -80,7 +80,7 @@ def awaited(history: History, roster: Roster, heard: Mapping[str, Testimony]) ->
     return None
 
 
-def settled(history: History, roster: Roster, heard: Mapping[str, Testimony]) -> History:
+def settled(history: History, roster: Roster, heard: Mapping[str, WitnessReply]) -> History:
     """Return the log that a start begins with, once a restore has heard the witnesses."""
     link = frames.decode_link(history.links[-1]) if history.links else None
     if not (link and isinstance(link.item, Restored) and link.item.unvouched):

@@ -14,9 +14,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from carousel.common.files import FORMAT, require_format
 from carousel.consensus.interface import ANY_CAMPAIGN, Checkpoint, Entry, Restored
 from carousel.errors import Corrupt
-from carousel.files import FORMAT, require_format
 
 KEPT_REDOS = 8
 KEPT_REDONE = 64

@@ -16,6 +16,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
+from carousel.common.waits import first, in_thread
 from carousel.consensus import forgotten, marks, member, room, rules, versions
 from carousel.consensus.calls import procedure
 from carousel.consensus.folder import Folder
@@ -33,9 +34,8 @@ from carousel.consensus.peers import (
 )
 from carousel.consensus.rules import Disk
 from carousel.consensus.spread import ReplicatedBlobs
-from carousel.consensus.witness import Testimony
+from carousel.consensus.witness import WitnessReply
 from carousel.errors import Conflict, Unavailable
-from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
 
@@ -200,24 +200,24 @@ class Gate:
 
     async def _hear(
         self, best: Head | None, present: int
-    ) -> tuple[dict[str, Testimony], dict[str, Testimony]]:
+    ) -> tuple[dict[str, WitnessReply], dict[str, WitnessReply]]:
         """Ask the witnesses. Ask the bystanders too, unless all are here with a log that served."""
         peers = self._peers
         if present < peers.roster.majority:
             return {}, {}
         if best and best.generation != best.origin and present == len(peers.roster.coordinators):
-            return await peers.testimonies(best), {}
-        return await asyncio.gather(peers.testimonies(best), peers.bystanders())
+            return await peers.witness_replies(best), {}
+        return await asyncio.gather(peers.witness_replies(best), peers.bystanders())
 
     async def _seal(
-        self, number: int, disks: dict[str, Disk], heard: dict[str, Testimony]
-    ) -> dict[str, Testimony]:
+        self, number: int, disks: dict[str, Disk], heard: dict[str, WitnessReply]
+    ) -> dict[str, WitnessReply]:
         """A slow witness that is needed gets as long as a leader would give it. It is asked for the
         same seal again, since a higher one would take it another fsync.
         """
         roster, ends_at = self._peers.roster, time.monotonic() + marks.PATIENCE.last_s
         while not self.standing.generation:
-            answers = await self._peers.testimonies(disks[self._name].head, number)
+            answers = await self._peers.witness_replies(disks[self._name].head, number)
             sealed = {name: said for name, said in answers.items() if name in heard}
             if self._name in rules.founders(roster, disks, sealed):
                 return sealed
@@ -228,7 +228,7 @@ class Gate:
         raise Unavailable(INVITED)
 
     def _await_turn(
-        self, present: dict[str, Standing], disks: dict[str, Disk], heard: dict[str, Testimony]
+        self, present: dict[str, Standing], disks: dict[str, Disk], heard: dict[str, WitnessReply]
     ) -> None:
         """One that is sick, and cannot form the cluster, must not stop those that can."""
         roster, now = self._peers.roster, time.monotonic()

@@ -13,11 +13,11 @@ from typing import BinaryIO, TypeVar
 
 from msgspec.structs import replace
 
+from carousel.common.streams import drop_cache
 from carousel.consensus import frames, room
 from carousel.consensus.frames import GENESIS, Base, Head, Kind, Sighting
 from carousel.consensus.interface import Restored
 from carousel.errors import Corrupt
-from carousel.streams import drop_cache
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

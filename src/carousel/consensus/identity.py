@@ -12,7 +12,7 @@ from typing import NamedTuple, NoReturn
 
 from cryptography import x509
 
-from carousel import files
+from carousel.common import files
 from carousel.config import Site
 from carousel.net import authorities, renewal, security
 from carousel.net.security import TlsFiles

@@ -83,7 +83,7 @@ class Blobs(Protocol):
         """Raise TooLarge unless the disk can spare the room for a user's file to be published."""
 
     async def offer(self, path: Path, sender: str) -> str:
-        """Like `publish`, for a sent file. It waits in the `Lobby` until an entry names it."""
+        """Like `publish`, for a sent file, which waits as an upload until an entry names it."""
 
     async def find(self, name: str) -> Path | None:
         """Say where on this disk a blob is, or a file that waits. Open it at once."""

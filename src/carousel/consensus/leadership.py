@@ -13,6 +13,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from carousel.common.waits import first
 from carousel.consensus.fitness import Fitness, is_busy
 from carousel.consensus.frames import Base, Head
 from carousel.consensus.interface import MAX_ENTRY_BYTES, ROUTES_PREFIX, Entry
@@ -24,7 +25,6 @@ from carousel.consensus.store import Store, Tenure, View
 from carousel.consensus.term import BaseTerm
 from carousel.errors import Unavailable
 from carousel.net import fair_clock
-from carousel.waits import first
 
 log = logging.getLogger(__name__)
 T = TypeVar("T")

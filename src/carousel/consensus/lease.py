@@ -12,10 +12,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, NoReturn
 
+from carousel.common.waits import finish, first
 from carousel.consensus.store import Store, Tenure
 from carousel.errors import Unavailable
 from carousel.net import fair_clock
-from carousel.waits import finish, first
 
 BEAT_S = 0.2
 RETRY_S = 0.02

@@ -10,7 +10,8 @@ from pathlib import Path
 
 from aiohttp import web
 
-from carousel import files
+from carousel.common import files
+from carousel.common.waits import first, in_thread
 from carousel.config import Site
 from carousel.consensus import backup, forgotten, frames, lone_marks, room, rules
 from carousel.consensus.blobs import BlobStore
@@ -23,9 +24,8 @@ from carousel.consensus.marks import RETRY_S, Sealed
 from carousel.consensus.peers import Peers
 from carousel.consensus.segments import EMPTY, Segments
 from carousel.consensus.term import BaseTerm
-from carousel.consensus.witness import Testimony
+from carousel.consensus.witness import WitnessReply
 from carousel.errors import CarouselError, Unavailable
-from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
 
@@ -107,7 +107,7 @@ class LocalLog:
         if self._term:
             self._term.end("its disk is an old copy")
 
-    async def _check(self, history: History, heard: dict[str, Testimony]) -> None:
+    async def _check(self, history: History, heard: dict[str, WitnessReply]) -> None:
         try:
             for name, said in heard.items():
                 await in_thread(partial(lone_marks.check, history, self._folder, name, said))
@@ -115,7 +115,7 @@ class LocalLog:
             self._condemn(error)
             await asyncio.Future()
 
-    async def _seal(self, history: History) -> tuple[int, dict[str, Testimony]]:
+    async def _seal(self, history: History) -> tuple[int, dict[str, WitnessReply]]:
         """Take a new generation, so that no other copy of this folder can acknowledge an entry.
 
         Two copies that start together may ask for the same. It goes to the one that most of the
@@ -131,12 +131,12 @@ class LocalLog:
 
     async def _hear_witnesses(
         self, history: History, seal: int = 0, sealer: str = ""
-    ) -> dict[str, Testimony]:
+    ) -> dict[str, WitnessReply]:
         """Waits until enough witnesses have answered, and have found no fault with this log."""
         roster, usual = self._peers.roster, self._obstacle
         head = None if history.head == EMPTY else history.head
         while True:
-            heard = await self._peers.testimonies(head, seal, sealer)
+            heard = await self._peers.witness_replies(head, seal, sealer)
             if head is None:  # no log names the former witnesses, if there are any
                 heard |= await self._peers.bystanders()
             await self._check(history, heard)
@@ -199,7 +199,7 @@ class LocalLog:
             self._obstacle = usual
 
     def _begin(
-        self, generation: int, heard: dict[str, Testimony], others: dict[str, Testimony]
+        self, generation: int, heard: dict[str, WitnessReply], others: dict[str, WitnessReply]
     ) -> History:
         history = self._segments.open(self._peers.roster, generation, others | heard)
         for name in heard:

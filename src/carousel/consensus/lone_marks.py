@@ -8,21 +8,21 @@ import asyncio
 import time
 from functools import partial
 
+from carousel.common.waits import in_thread
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import Head
 from carousel.consensus.history import History
 from carousel.consensus.marks import RETRY_S, Marks
 from carousel.consensus.peers import Peers
-from carousel.consensus.witness import Ask, Testimony
+from carousel.consensus.witness import Ask, WitnessReply
 from carousel.errors import CarouselError
-from carousel.waits import in_thread
 
 
 class OldDisk(Exception):
     """A witness has the mark of an entry that the disk lacks."""
 
 
-def check(history: History, folder: Folder, name: str, said: Testimony) -> None:
+def check(history: History, folder: Folder, name: str, said: WitnessReply) -> None:
     """Raise OldDisk if this witness has a mark that the log lacks. It blocks.
 
     A mark of an earlier generation binds only if the start that ended it could not vouch for the

@@ -6,10 +6,10 @@ import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 from carousel.consensus.frames import Head
 from carousel.consensus.peers import Peers
-from carousel.consensus.witness import Ask, Testimony
+from carousel.consensus.witness import Ask, WitnessReply
 from carousel.errors import CarouselError
 
 log = logging.getLogger(__name__)
@@ -81,7 +81,7 @@ class Marks:
                     async with asyncio.timeout(REFRESH_S):
                         await wake.wait()
 
-    async def _ask(self, name: str, ask: Ask) -> Testimony:
+    async def _ask(self, name: str, ask: Ask) -> WitnessReply:
         began = time.monotonic()
         try:
             return await self._peers.ask(name, ask, PATIENCE.following(self._took_s[name]))

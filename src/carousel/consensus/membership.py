@@ -8,7 +8,8 @@ from contextlib import suppress
 
 import aiohttp
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
+from carousel.common.waits import first, in_thread
 from carousel.consensus import member, room, versions
 from carousel.consensus.alarms import Alarms
 from carousel.consensus.folder import Folder
@@ -29,7 +30,6 @@ from carousel.consensus.spread import ReplicatedBlobs
 from carousel.consensus.store import CLOSED, OPEN, Store, View
 from carousel.errors import Corrupt, Unavailable
 from carousel.net import fair_clock
-from carousel.waits import first, in_thread
 
 log = logging.getLogger(__name__)
 

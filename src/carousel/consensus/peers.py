@@ -11,15 +11,15 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from carousel.common.files import FORMAT
 from carousel.config import Cluster, Site
 from carousel.consensus import rules, witness
 from carousel.consensus.frames import Head
 from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.rules import Disk, Roster
-from carousel.consensus.witness import Ask, Handover, Testimony
+from carousel.consensus.witness import Ask, Handover, WitnessReply
 from carousel.core.peers import racks
 from carousel.errors import CarouselError, Unavailable, VersionMismatch
-from carousel.files import FORMAT
 from carousel.net import fair_clock, http
 
 T = TypeVar("T")
@@ -116,23 +116,25 @@ class Peers:
             raise VersionMismatch(f"it has log format {standing.format}, and this release {FORMAT}")
         return standing
 
-    async def ask(self, name: str, ask: Ask, timeout_s: float = 2 * ANSWER_TIMEOUT_S) -> Testimony:
+    async def ask(
+        self, name: str, ask: Ask, timeout_s: float = 2 * ANSWER_TIMEOUT_S
+    ) -> WitnessReply:
         url = self.site.url(self.site.storage(name)) + witness.PATH
-        said = await self.call(url, ask, Testimony, timeout_s)
+        said = await self.call(url, ask, WitnessReply, timeout_s)
         self.incarnations[name] = said.incarnation
         return said
 
     async def keep_in_touch(self) -> None:
         """With an open connection and a known incarnation, a term's first mark takes one call."""
         while True:
-            answers = await self.testimonies()
+            answers = await self.witness_replies()
             silent = [name for name in self.roster.witnesses if name not in answers]
             self.unreached = silent * (len(answers) < self.roster.marks_needed)
             await asyncio.sleep(RETOUCH_S if self.unreached else TOUCH_S)
 
-    async def testimonies(
+    async def witness_replies(
         self, head: Head | None = None, seal: int = 0, sealer: str = ""
-    ) -> dict[str, Testimony]:
+    ) -> dict[str, WitnessReply]:
         """Asks the witnesses, and those that the log with this head had if they were others. With
         a seal, the latter also learn that the log is leaving them.
         """
@@ -144,7 +146,7 @@ class Peers:
         answers, _ = await poll(asks, lambda name: self.ask(name, asks[name]))
         return answers
 
-    async def bystanders(self) -> dict[str, Testimony]:
+    async def bystanders(self) -> dict[str, WitnessReply]:
         """Asks the storage nodes that are no witnesses, but may be so in another file."""
         answers, _ = await poll(self._bystanders(), lambda name: self.ask(name, Ask()))
         return answers

@@ -12,7 +12,8 @@ from typing import NoReturn
 
 from aiohttp import web
 
-from carousel import files
+from carousel.common import files
+from carousel.common.waits import first
 from carousel.config import Site
 from carousel.consensus import backup, frames
 from carousel.consensus.calls import procedure
@@ -30,7 +31,6 @@ from carousel.consensus.store import Store, Tenure, View, next_count
 from carousel.consensus.witness import Ask
 from carousel.errors import CarouselError, Corrupt, Unavailable
 from carousel.net import fair_clock
-from carousel.waits import first
 
 log = logging.getLogger(__name__)
 

@@ -11,7 +11,8 @@ from typing import IO
 import msgspec
 from msgspec.structs import replace
 
-from carousel import files
+from carousel.common import files
+from carousel.common.waits import in_thread
 from carousel.config import Site
 from carousel.consensus import backup, forgotten, frames, rules
 from carousel.consensus.folder import Folder
@@ -21,18 +22,17 @@ from carousel.consensus.interface import Restored
 from carousel.consensus.marks import RETRY_S
 from carousel.consensus.peers import Peers, poll
 from carousel.consensus.rules import Unsealed
-from carousel.consensus.witness import Ask, Testimony, tell_stopped
+from carousel.consensus.witness import Ask, WitnessReply, tell_stopped
 from carousel.errors import Conflict, Corrupt, Unavailable
 from carousel.net import security
 from carousel.protocol.base import EPOCH_SHIFT
-from carousel.waits import in_thread
 
 # If witnesses cannot say how far epochs went, skip this many, and one more for each minute of the
 # backup's age. The clock also tells two restores of one backup apart.
 BLIND_SKIP = 1_000
 LAST_EPOCH = 2 ** (63 - EPOCH_SHIFT) - 1  # or ids would not fit their columns
 MOST_OF_THE_REST = 1 / 16  # that a skip may take, whatever a wrong clock says
-STARTING_S = 15  # that witnesses are waited for, since `up` returns before they listen
+STARTING_S = 15  # that witnesses are waited for, since systemd returns before they listen
 
 
 class Report(msgspec.Struct):
@@ -55,7 +55,7 @@ class _Evidence:
     floor: int  # above every generation that is known to have begun
     epoch: int  # the greatest that is known
     knew: int  # the generation that an earlier restore, never started, was meant to replace
-    heard: dict[str, Testimony]
+    heard: dict[str, WitnessReply]
 
 
 async def restore(
@@ -168,13 +168,13 @@ async def _evidence(peers: Peers, folder: Folder, saved: Head) -> _Evidence:
         found = await in_thread(folder.salvage)
         disks.append(replace(folder.describe(found), head=found.greatest))
     several = len(peers.roster.coordinators) > 1
-    heard, others = await asyncio.gather(peers.testimonies(), peers.bystanders())
-    testimonies = [*heard.values(), *others.values()]
-    marks = [said.mark for said in testimonies if said.mark]
+    heard, others = await asyncio.gather(peers.witness_replies(), peers.bystanders())
+    witness_replies = [*heard.values(), *others.values()]
+    marks = [said.mark for said in witness_replies if said.mark]
     logs = [disk.head for disk in disks if disk.head]
     if several:  # the seed of a restore that was never started is no log that could be lost
         logs = [head for head in logs if head.generation != head.origin]
-    floor = rules.next_generation(disks, testimonies)
+    floor = rules.next_generation(disks, witness_replies)
     mark = max(marks, default=None)
     # A seal past the mark may be that of a generation with other witnesses, unless it is the work
     # of an earlier restore here.
@@ -185,13 +185,13 @@ async def _evidence(peers: Peers, folder: Folder, saved: Head) -> _Evidence:
         and not forgotten.is_behind(mark, saved)
         and mark.roster == peers.roster.digest
         and rules.vouch(peers.roster, heard)
-        and all(said.sealed <= max(mark.generation, planted) for said in testimonies)
+        and all(said.sealed <= max(mark.generation, planted) for said in witness_replies)
     )
     return _Evidence(
         [*logs, *marks],
         mark if vouched else None,
         floor,
-        rules.last_epoch(disks, testimonies),
+        rules.last_epoch(disks, witness_replies),
         max((disk.unsealed.knew for disk in disks if disk.unsealed), default=0),
         heard | others,
     )

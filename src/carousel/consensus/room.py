@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from carousel import units
+from carousel.common import units
 from carousel.errors import Unavailable
 
 POLL_S = 1

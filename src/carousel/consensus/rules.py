@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from carousel.consensus.frames import Head
 from carousel.consensus.interface import Obstacle
-from carousel.consensus.witness import Handover, Testimony
+from carousel.consensus.witness import Handover, WitnessReply
 
 
 class Unsealed(msgspec.Struct, frozen=True):
@@ -89,7 +89,7 @@ def freshest(disks: Mapping[str, Disk]) -> str:
 
 
 def founders(
-    roster: Roster, disks: Mapping[str, Disk], testimonies: Mapping[str, Testimony]
+    roster: Roster, disks: Mapping[str, Disk], witness_replies: Mapping[str, WitnessReply]
 ) -> list[str]:
     """Who may form the cluster, the freshest first. One with a fresher log is as good as absent,
     unless that log has been restored since.
@@ -101,7 +101,7 @@ def founders(
             disk.head.origin for name, disk in disks.items() if disk.head and name not in rest
         }
         restored = origins - {mine.head.origin if mine.head else None}
-        return not restored and not obstacle(roster, rest, testimonies)
+        return not restored and not obstacle(roster, rest, witness_replies)
 
     return [name for name in _by_freshness(disks) if may(disks[name])]
 
@@ -157,30 +157,30 @@ def _doubted_restore(disks: Mapping[str, Disk], mark: Head | None, absent: str) 
     )
 
 
-def next_generation(disks: Iterable[Disk], testimonies: Iterable[Testimony]) -> int:
+def next_generation(disks: Iterable[Disk], witness_replies: Iterable[WitnessReply]) -> int:
     seen = [max(disk.generation, disk.head.generation if disk.head else 0) for disk in disks]
-    return 1 + max(*seen, 0, *(testimony.sealed for testimony in testimonies))
+    return 1 + max(*seen, 0, *(witness_reply.sealed for witness_reply in witness_replies))
 
 
-def last_epoch(disks: Iterable[Disk], testimonies: Iterable[Testimony]) -> int:
-    marked = [said.mark.epoch for said in testimonies if said.mark]
+def last_epoch(disks: Iterable[Disk], witness_replies: Iterable[WitnessReply]) -> int:
+    marked = [said.mark.epoch for said in witness_replies if said.mark]
     return max([0, *marked, *(disk.epoch for disk in disks)])
 
 
 def obstacle(
-    roster: Roster, disks: Mapping[str, Disk], testimonies: Mapping[str, Testimony]
+    roster: Roster, disks: Mapping[str, Disk], witness_replies: Mapping[str, WitnessReply]
 ) -> str | None:
     """What those at the gate must wait for. None if the freshest log is sure to be whole.
 
-    The testimonies are those of the roster's witnesses, and of the `former_witnesses` of that log.
+    The replies are those of the roster's witnesses, and of the `former_witnesses` of that log.
     """
     away = [name for name in roster.coordinators if name not in disks]
-    silent = [name for name in roster.witnesses if name not in testimonies]
+    silent = [name for name in roster.witnesses if name not in witness_replies]
     absent = _names(away)
     if len(disks) < roster.majority:
         return f"a majority of the coordinators ({absent} not at the gate)"
     best = disks[freshest(disks)]
-    mark = max((said.mark for said in testimonies.values() if said.mark), default=None)
+    mark = max((said.mark for said in witness_replies.values() if said.mark), default=None)
     if mark and (best.head is None or best.head < mark):
         have = best.head.sequence if best.head else 0
         cure = f"start {absent}, or use `carousel restore`" if absent else "use `carousel restore`"
@@ -190,9 +190,11 @@ def obstacle(
         )
     if doubt := _doubted_restore(disks, mark, absent):
         return doubt
-    if lack := witnesses_obstacle(roster, best.head, testimonies):
+    if lack := witnesses_obstacle(roster, best.head, witness_replies):
         return lack
-    testimonies = {name: said for name, said in testimonies.items() if name in roster.witnesses}
+    witness_replies = {
+        name: said for name, said in witness_replies.items() if name in roster.witnesses
+    }
     if best.head is None:
         return _first_start(best, away)
     if not absent:
@@ -200,13 +202,13 @@ def obstacle(
     if best.head.roster != roster.digest:
         words = f"{absent}: after a change of coordinators or witnesses, all must start together"
         return Obstacle(words, away)
-    if any(said.restored > best.head.generation for said in testimonies.values()):
+    if any(said.restored > best.head.generation for said in witness_replies.values()):
         return Obstacle(
             f"{absent}: the witnesses know of a restore that no log here has. Start the restored "
             "coordinator. To drop the restore, start it on an empty disk",
             away,
         )
-    if not vouch(roster, testimonies):
+    if not vouch(roster, witness_replies):
         others = f", or for the witnesses {_names(silent)}" if silent else ""
         return Obstacle(
             f"{absent}{others}: nothing else can show that the logs here are not old copies. "
@@ -227,13 +229,13 @@ def handover(roster: Roster, head: Head, generation: int) -> Handover:
 
 
 def witnesses_obstacle(
-    roster: Roster, head: Head | None, testimonies: Mapping[str, Testimony]
+    roster: Roster, head: Head | None, witness_replies: Mapping[str, WitnessReply]
 ) -> str | None:
     """Says what to wait for if too few witnesses answer, or if one says that the log has passed to
     another roster. The answers must also allow the log to leave its own witnesses.
     """
     change = (head.roster if head else "", roster.digest)
-    for name, said in sorted(testimonies.items()):
+    for name, said in sorted(witness_replies.items()):
         told = said.handover
         if told and told.generation >= (head.generation if head else 0) and told.rosters != change:
             return (
@@ -241,7 +243,7 @@ def witnesses_obstacle(
                 "coordinators or witnesses were changed after this log. Start with the file of "
                 "that change, or use `carousel restore`"
             )
-    silent = [name for name in roster.witnesses if name not in testimonies]
+    silent = [name for name in roster.witnesses if name not in witness_replies]
     if len(roster.witnesses) - len(silent) < roster.answers_needed:
         return Obstacle(
             f"{roster.answers_needed} of the witnesses ({_names(silent)} not answering): start "
@@ -252,7 +254,9 @@ def witnesses_obstacle(
         old = Roster(roster.coordinators, former)
         # Coordinators that are left out keep their old logs, and may even be running.
         needed = old.answers_needed if old.digest == head.roster else len(former)
-        silent = [name for name in former if name not in testimonies and name not in roster.gone]
+        silent = [
+            name for name in former if name not in witness_replies and name not in roster.gone
+        ]
         if len(former) - len(silent) < needed:
             return Obstacle(
                 f"{needed} of the former witnesses to hear of the change ({_names(silent)} not "
@@ -263,15 +267,15 @@ def witnesses_obstacle(
 
 
 def lone_obstacle(
-    roster: Roster, head: Head | None, testimonies: Mapping[str, Testimony]
+    roster: Roster, head: Head | None, witness_replies: Mapping[str, WitnessReply]
 ) -> str | None:
     """Says what else a single coordinator must wait for. No other disk can speak for its log.
 
     A folder that has yet to start with these witnesses may be a copy of one that has.
     """
     lacking = {
-        *missed(roster, testimonies),
-        *(missed(roster.of(head), testimonies) if head else ()),
+        *missed(roster, witness_replies),
+        *(missed(roster.of(head), witness_replies) if head else ()),
     }
     if awaited := sorted(lacking - {*roster.gone}):
         return Obstacle(
@@ -283,15 +287,15 @@ def lone_obstacle(
     return None
 
 
-def missed(roster: Roster, testimonies: Mapping[str, Testimony]) -> list[str]:
+def missed(roster: Roster, witness_replies: Mapping[str, WitnessReply]) -> list[str]:
     """Names the silent witnesses, if they alone may have the last acknowledged mark."""
-    silent = [name for name in roster.witnesses if name not in testimonies]
-    return [] if vouch(roster, testimonies) else silent
+    silent = [name for name in roster.witnesses if name not in witness_replies]
+    return [] if vouch(roster, witness_replies) else silent
 
 
-def vouch(roster: Roster, testimonies: Mapping[str, Testimony]) -> bool:
+def vouch(roster: Roster, witness_replies: Mapping[str, WitnessReply]) -> bool:
     """Says whether every acknowledged mark must be on one of the witnesses among these."""
-    heard = {name: testimonies[name] for name in roster.witnesses if name in testimonies}
+    heard = {name: witness_replies[name] for name in roster.witnesses if name in witness_replies}
     restarted = (name for name, said in heard.items() if not said.current)
     return roster.outlasts(heard, restarted, sum(said.mark is None for said in heard.values()))
 

@@ -12,13 +12,13 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from carousel import files
+from carousel.common import files
 from carousel.consensus import forgotten, frames, room, rules
 from carousel.consensus.folder import Folder
 from carousel.consensus.frames import GENESIS, Base, Head
 from carousel.consensus.history import History, Salvage
 from carousel.consensus.interface import Lost
-from carousel.consensus.witness import Testimony
+from carousel.consensus.witness import WitnessReply
 from carousel.errors import Corrupt, NotFound
 
 log = logging.getLogger(__name__)
@@ -46,7 +46,9 @@ class Segments:
         self._path = folder.seed
         self._closed: dict[Path, int] = {}  # with the last sequence number in each
 
-    def open(self, roster: rules.Roster, generation: int, heard: dict[str, Testimony]) -> History:
+    def open(
+        self, roster: rules.Roster, generation: int, heard: dict[str, WitnessReply]
+    ) -> History:
         """Begin a term, whose epoch is on the disk before anyone hears of it."""
         with self._trimming, self._writing:
             found = self._read()

@@ -11,6 +11,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
+from carousel.common.streams import read_files
 from carousel.consensus import checked
 from carousel.consensus.blobs import BlobStore, in_turns
 from carousel.consensus.calls import procedure
@@ -18,7 +19,6 @@ from carousel.consensus.interface import ROUTES_PREFIX
 from carousel.consensus.peers import Peers, poll
 from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
 from carousel.net import http
-from carousel.streams import read_files
 
 HOLD_PATH = ROUTES_PREFIX + "hold"
 BLOB_PATH = ROUTES_PREFIX + "blobs/"
@@ -66,7 +66,7 @@ class ReplicatedBlobs(BlobStore):
         name = await super().offer(path, sender)
 
         async def pass_on(url: str) -> None:
-            if waiting := self._lobby.path(name):
+            if waiting := self._upload_cache.path(name):
                 with suppress(FileNotFoundError):  # its sender's later files have pushed it out
                     await self._send(f"{url}{BLOB_PATH}{name}?sender={sender}", waiting)
 

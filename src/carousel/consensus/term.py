@@ -5,12 +5,12 @@ from abc import ABC, abstractmethod
 
 from msgspec.structs import replace
 
+from carousel.common.waits import first
 from carousel.consensus import frames
 from carousel.consensus.blobs import BlobStore
 from carousel.consensus.frames import Base, Head
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Checkpoint, Entry, Lost
 from carousel.errors import TooLarge, Unavailable
-from carousel.waits import first
 
 MAX_NAMED_BLOBS = 60_000  # with MAX_ENTRY_BYTES, what fits in one request to etcd
 

@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from carousel import files
+from carousel.common import files
 from carousel.config import Site
 from carousel.consensus.calls import Scribe, procedure
 from carousel.consensus.frames import Head
@@ -48,7 +48,7 @@ class Ask(msgspec.Struct, array_like=True):
     restores: bool = False  # the seal is a restore's
 
 
-class Testimony(msgspec.Struct, array_like=True, frozen=True):
+class WitnessReply(msgspec.Struct, array_like=True, frozen=True):
     incarnation: str  # new at each start
     current: bool  # it has taken a mark since it started, so its disk cannot be an old one
     sealed: int
@@ -66,7 +66,7 @@ class _Slot(msgspec.Struct, array_like=True):
     restored: int = 0
 
 
-def hear(known: Testimony, ask: Ask) -> Testimony:
+def hear(known: WitnessReply, ask: Ask) -> WitnessReply:
     """What a witness knows after a request. It answers with that, once it is on its disk."""
     sealed, mark = max(known.sealed, ask.seal), ask.mark
     if sealed > known.sealed:
@@ -91,7 +91,7 @@ class Witness:
         files.sync(self._path)  # its last process may have died between a write and the fsync
         slot = _read(self._path.read_bytes())
         self._writes = slot.writes
-        self._known = Testimony(
+        self._known = WitnessReply(
             secrets.token_hex(8),
             False,
             slot.sealed,
@@ -102,7 +102,7 @@ class Witness:
         self._lock = asyncio.Lock()
         self._scribe = Scribe()
 
-    async def answer(self, ask: Ask) -> Testimony:
+    async def answer(self, ask: Ask) -> WitnessReply:
         async with self._lock:
             known = hear(self._known, ask)
             if _stored(known) != _stored(self._known):
@@ -110,7 +110,7 @@ class Witness:
             self._known = known
             return known
 
-    def _write(self, known: Testimony) -> None:
+    def _write(self, known: WitnessReply) -> None:
         writes = self._writes + 1
         body = msgspec.msgpack.encode(_Slot(writes, *_stored(known)))
         with files.naming(self._path), self._path.open("r+b", buffering=0) as file:
@@ -120,7 +120,7 @@ class Witness:
         self._writes = writes
 
 
-def _stored(known: Testimony) -> tuple[int, Head | None, Handover | None, int]:
+def _stored(known: WitnessReply) -> tuple[int, Head | None, Handover | None, int]:
     return known.sealed, known.mark, known.handover, known.restored
 
 

@@ -20,7 +20,7 @@ from carousel.core.catalog.claims import lacking
 from carousel.core.catalog.records import Phase
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.ties import head_of
-from carousel.core.outputs.redirect import destinations_after
+from carousel.core.outputs.delivery.redirect import destinations_after
 from carousel.core.people.groups import check_priority
 from carousel.core.steps.cascade import reopened
 from carousel.core.views import stops

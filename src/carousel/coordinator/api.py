@@ -13,6 +13,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.abc import AbstractStreamWriter
 
+from carousel.common.waits import first
 from carousel.config import Role, Site
 from carousel.consensus.interface import BACKUP_PATH, Log
 from carousel.coordinator import (
@@ -40,7 +41,7 @@ from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.watch import Watch
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.shelf import ShelfDamaged
+from carousel.core.catalog.cold_store import ColdStoreDamaged
 from carousel.core.people import groups
 from carousel.errors import BadInput, CarouselError, TooLarge, Unavailable
 from carousel.net import http, hub, search, wire
@@ -68,7 +69,6 @@ from carousel.protocol.operation import (
 )
 from carousel.protocol.people import SESSION_PATH
 from carousel.protocol.status import CampaignQuery, CoordinatorStatus
-from carousel.waits import first
 from carousel.web import metrics, page
 
 T = TypeVar("T")
@@ -210,7 +210,7 @@ class Api:
             except OSError as error:  # a full or failing disk, which soon costs it the lead too
                 cause = error.strerror or error
                 raise Unavailable(f"{me.name} cannot use its data folder: {cause}") from error
-            except ShelfDamaged as error:
+            except ColdStoreDamaged as error:
                 leading.leader.give_up(error)
                 raise Unavailable(f"{me.name} has to read its log again: {error}") from error
             except CarouselError as refusal:

@@ -6,13 +6,13 @@ from functools import partial
 
 import numpy as np
 
-from carousel import units
+from carousel.common import units
 from carousel.coordinator import node_requests
 from carousel.coordinator.context import LeaderContext
 from carousel.core.interface import Peer
-from carousel.core.outputs import verdicts
-from carousel.core.outputs.needs import among, held_by, kept, keys_in, keys_of
-from carousel.core.outputs.reconcile import PAGE_OUTPUTS
+from carousel.core.outputs.replicas import verdicts
+from carousel.core.outputs.replicas.needs import among, held_by, kept, keys_in, keys_of
+from carousel.core.outputs.replicas.reconcile import PAGE_OUTPUTS
 from carousel.core.peers.node import LiveNode
 from carousel.errors import Unavailable
 from carousel.protocol import storage as m

@@ -4,6 +4,7 @@ from typing import Any
 
 import msgspec
 
+from carousel.common.files import FORMAT, require_format
 from carousel.consensus.interface import MAX_ENTRY_BYTES, Entry
 from carousel.core.catalog import mentions
 from carousel.core.catalog.records import (
@@ -16,7 +17,6 @@ from carousel.core.catalog.records import (
     TasksChanged,
     TaskState,
 )
-from carousel.files import FORMAT, require_format
 
 _FIRST, _LAST = 1, 2
 _HEADER_BYTES = 2  # the format, and whether the entry begins or ends a batch

@@ -6,7 +6,7 @@ from typing import Any, NoReturn, TypeVar
 
 from aiohttp import web
 
-from carousel import waits
+from carousel.common import waits
 from carousel.errors import Unavailable
 
 T = TypeVar("T")

@@ -11,7 +11,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 from aiohttp import web
 
-from carousel import waits
+from carousel.common import waits
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import SIGNATURE

@@ -16,14 +16,14 @@ from urllib.parse import urlsplit
 
 from cryptography import x509
 
-from carousel import units
+from carousel.common import units
+from carousel.common.waits import first
 from carousel.config import Site
 from carousel.consensus.peers import Peers, poll
 from carousel.errors import BadInput
 from carousel.net import authorities, renewal, security
 from carousel.net.security import TlsFiles
 from carousel.protocol.alarms import Alarm
-from carousel.waits import first
 
 WARNING_S = 14 * 86_400
 LOOK_EVERY_S = 60

@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 import pyarrow as pa
 
+from carousel.common.streams import sha256_of
 from carousel.coordinator import (
     calls,
     growth,
@@ -60,7 +61,6 @@ from carousel.protocol.commands import (
     is_external,
 )
 from carousel.protocol.forecast import Forecast
-from carousel.streams import sha256_of
 
 
 async def _check_command(command: list[str], required_outputs: list[str], scope: Scope) -> None:

@@ -12,7 +12,8 @@ from pathlib import Path
 
 import msgspec
 
-from carousel import waits
+from carousel.common import waits
+from carousel.common.files import FORMAT
 from carousel.consensus import rolls
 from carousel.consensus.interface import Checkpoint, Term
 from carousel.coordinator import ledger, tables, volumes
@@ -23,7 +24,6 @@ from carousel.coordinator.volumes import StoredCampaign, Volume
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.campaign import Facts
 from carousel.core.catalog.snapshot import PageKey, Snapshot
-from carousel.files import FORMAT
 
 log = logging.getLogger(__name__)
 

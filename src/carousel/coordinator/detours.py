@@ -6,6 +6,8 @@ from typing import NoReturn
 import aiohttp
 from aiohttp import web
 
+from carousel.common.units import count
+from carousel.common.waits import first
 from carousel.coordinator.leader import Leader
 from carousel.core.peers.presence import Kind
 from carousel.errors import Unavailable
@@ -14,8 +16,6 @@ from carousel.net.forward import forward
 from carousel.net.relay import Relay
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.storage import StorageHello
-from carousel.units import count
-from carousel.waits import first
 
 REMEMBERED_S = 10  # a client's request
 MAX_NAMED = 5

@@ -7,7 +7,7 @@ import numpy as np
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import FilesCorrected
 from carousel.core.catalog.state import Catalog
-from carousel.core.outputs.parcels import datasets_of
+from carousel.core.outputs.delivery.delivery_items import datasets_of
 from carousel.protocol import folders, members
 from carousel.protocol.arity import NEEDED_FIELD, Folders, Naming, outputs_among
 from carousel.protocol.commands import is_external
@@ -54,12 +54,15 @@ def _corrected_since(
     return ["".join(catalog.files.names.take(first.tolist())) for first in firsts]
 
 
-def put_members_for_bundles(attempts: list[Attempt]) -> None:
+def put_members_for_bundles(catalog: Catalog, attempts: list[Attempt]) -> None:
     """Give attempts of one campaign their members as inputs, if it reads members."""
     for attempt in attempts:
         if not (attempt.fields and (cell := attempt.fields.pop(members.FIELD, None))):
             return
-        if not (bundle := attempt.inputs[0]).member:
+        files, bundle = catalog.files, attempt.inputs[0]
+        if members.has_changed(cell, int(files.corrected[bundle.file])):
+            (attempt.fields[members.CHANGED_FIELD],) = files.names.take([bundle.file])
+        if not bundle.member:
             attempt.inputs = [*members.inputs(bundle, cell), *attempt.inputs[1:]]
 
 

@@ -11,6 +11,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
+from carousel.common.units import count, duration
 from carousel.coordinator import tables
 from carousel.coordinator.context import LeaderContext, Look
 from carousel.core.campaigns.growth import is_open
@@ -22,7 +23,6 @@ from carousel.inputs.archive import Archive, Ids, Version
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.commands import ChangeCampaign, Outcome
 from carousel.protocol.patterns import with_plain_sets
-from carousel.units import count, duration
 
 log = logging.getLogger(__name__)
 

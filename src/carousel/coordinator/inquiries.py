@@ -11,6 +11,7 @@ import numpy as np
 import polars as pl
 from numpy.typing import NDArray
 
+from carousel.common.units import count, duration, size
 from carousel.consensus import checked
 from carousel.coordinator import manifest, mixing, steps
 from carousel.coordinator.context import LeaderContext
@@ -25,7 +26,7 @@ from carousel.core.catalog.succession import unreplaced
 from carousel.core.catalog.task_datasets import TaskDatasets
 from carousel.core.catalog.ties import head_of
 from carousel.core.outputs import deletion
-from carousel.core.outputs.owed import once_delivered
+from carousel.core.outputs.delivery.owed import once_delivered
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol.api import (
     CampaignDetail,
@@ -36,7 +37,6 @@ from carousel.protocol.api import (
     Story,
 )
 from carousel.protocol.members import FIELD as MEMBERS
-from carousel.units import count, duration, size
 
 MAX_STORY_LINES = 20  # inputs of a task, or readers of a file in one campaign
 MAX_HELD_NAMED = 10  # of one cause

@@ -9,7 +9,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import asdict, replace
 
-from carousel import waits
+from carousel.common import waits
+from carousel.common.units import count
 from carousel.config import GatewayConfig
 from carousel.coordinator import calls, growth, preparation, tables
 from carousel.coordinator.callers import Caller
@@ -23,7 +24,6 @@ from carousel.core.catalog.ties import head_of
 from carousel.inputs.unplaced import Shape
 from carousel.protocol.api import InventoryOutcome, InventoryRequest
 from carousel.protocol.commands import Outcome
-from carousel.units import count
 
 
 async def change(leading: LeaderContext, request: InventoryRequest, caller: Caller) -> Outcome:

@@ -428,4 +428,4 @@ def _add_names(catalog: Catalog, sends: list[tuple[Peer, Message]]) -> None:
         for item, path in zip(files, paths, strict=True):
             item.path = path
     for its in attempts.values():
-        fields.put_members_for_bundles(its)
+        fields.put_members_for_bundles(catalog, its)

@@ -6,10 +6,11 @@ bring the stranger a token, and the browser may be on any machine.
 
 import asyncio
 from collections.abc import Callable, Mapping
-from typing import Any, NoReturn, get_args
+from typing import TYPE_CHECKING, Any, NoReturn, get_args
 
 from aiohttp import web
 
+from carousel.common.units import moment
 from carousel.config import FILE_NAME, Grant, Login, Site
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import Leader
@@ -18,7 +19,9 @@ from carousel.errors import BadInput, CarouselError, Forbidden, NotFound, Unavai
 from carousel.net import http, security
 from carousel.protocol.commands import PersonRole
 from carousel.protocol.people import CALLBACK_PATH, LOGIN_PATH, Session
-from carousel.units import moment
+
+if TYPE_CHECKING:
+    from carousel.coordinator.issuer import Issuer
 
 COOKIE, COOKIE_AGE_S = "carousel-login", 600
 SIGN_INS_PER_S = 20
@@ -54,13 +57,12 @@ class Logins:
         return response
 
     async def _begin(self, request: web.Request, login: Login) -> web.Response:
-        from carousel.coordinator.issuer import Issuer  # slow to import
-
         purpose = "command" if request.query.get("for") == "command" else "page"
         # The cookie must be set under the host name to which the issuer will return the browser.
         if not (self._leading() and "at_leader" in request.query):
             return self._to_the_leader(purpose)
-        begun = await Issuer(self._site, login).begin(self._callback)
+        issuer = await asyncio.to_thread(self._issuer, login)
+        begun = await issuer.begin(self._callback)
         response = _redirect(begun["url"])
         response.set_cookie(
             COOKIE,
@@ -74,8 +76,6 @@ class Logins:
         return response
 
     async def _finish(self, request: web.Request, login: Login) -> web.Response:
-        from carousel.coordinator.issuer import Issuer
-
         query = request.query
         match request.cookies.get(COOKIE, "").split("."):
             case [purpose, state, nonce, verifier] if state and state == query.get("state"):
@@ -86,7 +86,7 @@ class Logins:
             raise Forbidden(f"the issuer has refused ({query.get('error', 'no code')[:100]!r})")
         if (leading := self._leading()) is None:
             return self._to_the_leader(purpose)
-        issuer = Issuer(self._site, login)
+        issuer = await asyncio.to_thread(self._issuer, login)
         claims = await issuer.claims(self._callback, query["code"], verifier, nonce)
         token = security.new_personal_token()
         command = _sign_in(login, claims, token, leading.leader.now())
@@ -94,6 +94,12 @@ class Logins:
         response = _redirect(f"/#token={token}") if purpose == "page" else _shown(command, token)
         response.del_cookie(COOKIE, path=LOGIN_PATH)
         return response
+
+    def _issuer(self, login: Login) -> "Issuer":
+        """Call this in a thread: the import takes 0.2 s, and the system's authorities 0.05 s."""
+        from carousel.coordinator.issuer import Issuer
+
+        return Issuer(self._site, login)
 
     @property
     def _callback(self) -> str:

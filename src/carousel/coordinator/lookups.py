@@ -6,7 +6,7 @@ from carousel.coordinator.ledger import Pages
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
 from carousel.core.interface import Commit, Lookup
-from carousel.core.outputs.needs import Tasks
+from carousel.core.outputs.replicas.needs import Tasks
 from carousel.errors import Unavailable
 from carousel.protocol.worker import OutputFile, Tree
 

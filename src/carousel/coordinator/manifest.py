@@ -18,8 +18,8 @@ from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.texts import Texts
-from carousel.core.outputs.needs import kept
-from carousel.core.outputs.owed import not_found
+from carousel.core.outputs.delivery.owed import not_found
+from carousel.core.outputs.replicas.needs import kept
 from carousel.inputs.members import names_in
 from carousel.protocol import members
 from carousel.protocol.api import ManifestPart

@@ -16,7 +16,8 @@ import aiohttp
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from carousel import files
+from carousel.common import files
+from carousel.common.waits import first
 from carousel.config import Site
 from carousel.consensus.interface import BACKUP_PATH, Lost, Term, awaited_nodes
 from carousel.consensus.open import open_log
@@ -39,7 +40,7 @@ from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
 from carousel.coordinator.uploads import Uploads
 from carousel.coordinator.watch import Watch
-from carousel.core.catalog.shelf import ShelfDamaged
+from carousel.core.catalog.cold_store import ColdStoreDamaged
 from carousel.errors import Forbidden, Unavailable
 from carousel.locality import heap, prefetch
 from carousel.net import health, http, process, search, security, wire
@@ -48,7 +49,6 @@ from carousel.net.relay_processes import RelayProcesses
 from carousel.net.security import Identity
 from carousel.protocol import levels
 from carousel.protocol.status import CoordinatorStatus
-from carousel.waits import first
 from carousel.web import page
 
 log = logging.getLogger(__name__)
@@ -176,7 +176,7 @@ class Coordinator:
             following = self._replica.follow(self.log), self._replica.keep_sealing()
             try:
                 await self._lead(await first(*following, *chores))
-            except (Lost, ShelfDamaged) as lost:
+            except (Lost, ColdStoreDamaged) as lost:
                 log.warning("reading the log again", extra={"cause": str(lost)})
             self._old_catalogs.add(self._replica.catalog)
             self._replica = self._new_replica()
@@ -225,9 +225,11 @@ class Coordinator:
                 downloads.cancel_unattended(self.leading),
                 self.watch.survey_crowd(leader),
             )
-            sequels = superseding.finish_redos(self.leading), samples.cancel_failed(self.leading)
+            follow_ups = superseding.finish_redos(self.leading), samples.cancel_failed(self.leading)
             notifier = Notifier(self.site, leader, self.watch)
-            await first(leader.run(), notifier.run(), *chores, *sequels, memory.keep_pages_huge())
+            await first(
+                leader.run(), notifier.run(), *chores, *follow_ups, memory.keep_pages_huge()
+            )
         finally:
             if self.leading:
                 self.leading.residents.stop()

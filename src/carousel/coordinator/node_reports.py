@@ -15,7 +15,8 @@ from typing import NoReturn
 import msgspec
 from msgspec.structs import replace
 
-from carousel import files
+from carousel.common import files
+from carousel.common.units import size
 from carousel.config import Site
 from carousel.core.context import Context
 from carousel.errors import TooLarge
@@ -24,7 +25,6 @@ from carousel.protocol.alarms import NODE_KINDS, Alarm
 from carousel.protocol.operation import NodeReport
 from carousel.protocol.status import CampaignStatus, Status
 from carousel.protocol.tape import TAPE
-from carousel.units import size
 
 MAX_NODES = 10_000
 SAVE_EVERY_S = 1

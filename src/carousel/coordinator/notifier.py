@@ -19,8 +19,8 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from carousel import files
-from carousel.backoff import Backoff
+from carousel.common import files
+from carousel.common.backoff import Backoff
 from carousel.config import Site
 from carousel.consensus import die_with_parent
 from carousel.coordinator import webhooks

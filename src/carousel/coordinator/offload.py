@@ -12,9 +12,9 @@ from typing import Any, TypeVar, TypeVarTuple
 
 from polars.exceptions import PanicException
 
-from carousel import waits
+from carousel.common import waits
 from carousel.coordinator import memory
-from carousel.core.catalog.shelf import ShelfDamaged
+from carousel.core.catalog.cold_store import ColdStoreDamaged
 from carousel.errors import CarouselError, Internal, Unavailable
 
 log = logging.getLogger(__name__)
@@ -89,7 +89,7 @@ def alone(work: Callable[..., T], arguments: tuple[Any, ...]) -> T:
         return work(*arguments)
     except (CarouselError, OSError):
         raise
-    except ShelfDamaged as error:  # the core's next step ends the term
+    except ColdStoreDamaged as error:  # the core's next step ends the term
         raise Unavailable(f"the leader has to read its log again: {error}") from None
     except (Exception, PanicException) as error:
         log.exception("bulk work failed")

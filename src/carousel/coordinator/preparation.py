@@ -8,6 +8,7 @@ import polars as pl
 import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
+from carousel.common.units import count as count_of
 from carousel.config import S3Config
 from carousel.coordinator import tables
 from carousel.coordinator.offload import THREAD_LIMIT_ROWS
@@ -20,10 +21,10 @@ from carousel.inputs.unplaced import Shape
 from carousel.protocol import arity, template
 from carousel.protocol.api import MAX_DIFFERING, InventoryOutcome, InventoryRequest, Submission
 from carousel.protocol.arity import Arity
+from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.sizes import require_small
-from carousel.units import count as count_of
 
 
 def compare_inventory(
@@ -57,6 +58,15 @@ def compare_inventory(
     found.added, found.moved = len(changes.added), len(changes.moved)
     if request.verb != "scan" and (vague := changes.added["position"].null_count):
         found.notes.append(f"no position is known for {count_of(vague, 'new file')}")
+    if (
+        request.verb == "correct"
+        and not found.changed
+        and NO_CHECKSUM in pl.Series(offered["adler32"])
+    ):
+        found.notes.append(
+            "every row equals its entry. If a file was written anew at the same size, give its "
+            "`adler32`"
+        )
     return found, scanned
 
 
@@ -119,7 +129,8 @@ def _resolved(
 ) -> resolve.Resolved:
     if index is None:
         return resolve.resolve_parts(tables.upload_parts(upload), archive, skip_unknown)
-    table, cells = members.as_tasks(archive, index, chosen := tables.read_upload(upload))
+    chosen = tables.read_upload(upload)
+    table, cells = members.as_tasks(archive, index, chosen, skip_unknown)
     found = resolve.resolve_parts(iter([table]), archive, skip_unknown)
     if not len(found.tasks):
         return found

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from carousel.common.units import count
 from carousel.coordinator import mixing
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import SIGNATURE
@@ -22,7 +23,6 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.errors import BadInput
 from carousel.protocol import commands as c
-from carousel.units import count
 
 ROUND = ".round"
 FILES_PER_TASK = 100  # by default. The last step can take ten times as many, which is the margin

@@ -9,6 +9,7 @@ from typing import Any, NoReturn, cast
 
 import msgspec
 
+from carousel.common.files import require_format
 from carousel.consensus import checked
 from carousel.consensus.interface import (
     ANY_CAMPAIGN,
@@ -27,10 +28,9 @@ from carousel.coordinator.ledger import Ledger, campaigns_in
 from carousel.core.catalog import mentions, snapshot
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign, Facts
-from carousel.core.catalog.shelf import Medium
+from carousel.core.catalog.cold_store import Medium
 from carousel.core.catalog.site_facts import SiteFacts
 from carousel.core.catalog.state import Catalog
-from carousel.files import require_format
 from carousel.protocol.base import first_id
 
 MAX_TURN_S = 0.02  # of catching up, before the loop may do something else

@@ -1,4 +1,4 @@
-"""The room on a coordinator's disk that a catalog's shelf lies in."""
+"""The room on a coordinator's disk that a catalog's cold store lies in."""
 
 import errno
 import mmap
@@ -12,7 +12,7 @@ from typing import IO
 
 import numpy as np
 
-from carousel.core.catalog.shelf import Bytes, Medium
+from carousel.core.catalog.cold_store import Bytes, Medium
 
 SPARED_BYTES = 2**30
 

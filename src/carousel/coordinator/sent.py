@@ -11,6 +11,8 @@ from functools import partial
 
 from aiohttp import web
 
+from carousel.common.units import size
+from carousel.common.waits import in_thread
 from carousel.consensus import checked
 from carousel.consensus.interface import Blobs
 from carousel.coordinator.context import LeaderContext
@@ -19,8 +21,6 @@ from carousel.net import http
 from carousel.protocol import attachments
 from carousel.protocol.commands import CampaignSpec, Sent, SettingsChange
 from carousel.protocol.sizes import MAX_SENT_BYTES, require_sendable
-from carousel.units import size
-from carousel.waits import in_thread
 
 BYTES_PER_S = 200 * 10**6
 CHUNK_BYTES = 2**18  # a smaller one counts as this much, which bounds the requests a second too

@@ -26,7 +26,7 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import (
     DeleteEnded,
-    SequelOwed,
+    FollowUpOwed,
     SupersededCounted,
     TaskState,
     WithdrawnCounted,
@@ -51,7 +51,7 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
         if command.tasks is not None:
             named = await caller.awaits(_find(leading, parent, command.tasks))
         repeat, known = redos.repeat(command, named), len(leading.catalog.campaigns)
-        with _owing_its_sequel(leading, command):
+        with _owing_its_follow_up(leading, command):
             outcome = repeat or await _carry_out(leading, command, named)
             if (repeat or outcome.tasks) and not command.dry_run:
                 outcome = await _follow_up(leading, command.campaign, outcome)
@@ -77,36 +77,38 @@ def _with_doubtful_tasks(command: Redo, parent: Campaign) -> Redo:
 
 
 @contextmanager
-def _owing_its_sequel(leading: LeaderContext, command: Redo) -> Iterator[None]:
-    """Have the next leader give the redo's sequel, if this one goes meanwhile."""
-    if command.dry_run or not leading.engine.redos.sequel(command.campaign):
+def _owing_its_follow_up(leading: LeaderContext, command: Redo) -> Iterator[None]:
+    """Have the next leader give the redo's follow-up redo, if this one goes meanwhile."""
+    if command.dry_run or not leading.engine.redos.follow_up(command.campaign):
         yield
         return
-    _note_sequel(leading, command.campaign, owed=True)
+    _note_follow_up(leading, command.campaign, owed=True)
     try:
         yield
     except CarouselError:
         if not leading.leader.ended.done():
-            _note_sequel(leading, command.campaign, owed=False)
+            _note_follow_up(leading, command.campaign, owed=False)
         raise
-    _note_sequel(leading, command.campaign, owed=False)
+    _note_follow_up(leading, command.campaign, owed=False)
 
 
-def _note_sequel(leading: LeaderContext, supplier: str, *, owed: bool) -> None:
-    leading.leader.feed(lambda now: leading.engine.context.record(SequelOwed(now, supplier, owed)))
+def _note_follow_up(leading: LeaderContext, supplier: str, *, owed: bool) -> None:
+    leading.leader.feed(
+        lambda now: leading.engine.context.record(FollowUpOwed(now, supplier, owed))
+    )
 
 
 async def _follow_up(leading: LeaderContext, supplier: str, first: Outcome) -> Outcome:
-    """Carry out the sequel of a supplier's redo, if it has work. Return the outcome of both."""
-    if not (sequel := leading.engine.redos.sequel(supplier)):
+    """Carry out the follow-up of a supplier's redo, if it has work. Return both outcomes."""
+    if not (follow_up := leading.engine.redos.follow_up(supplier)):
         return first
     try:
-        outcome = await _carry_out(leading, sequel, None)
+        outcome = await _carry_out(leading, follow_up, None)
     except (BadInput, Conflict, TooLarge) as refusal:
-        cure = f"`carousel redo {sequel.campaign} --name NEW --missing-inputs`"
+        cure = f"`carousel redo {follow_up.campaign} --name NEW --missing-inputs`"
         words = f". Inputs that are gone wait for {cure}, which is refused for now: {refusal}"
         return replace(first, message=first.message + words)
-    words = f". To remake inputs of {sequel.campaign}, {outcome.message}"
+    words = f". To remake inputs of {follow_up.campaign}, {outcome.message}"
     return replace(first, changed=True, message=first.message + words) if outcome.changed else first
 
 
@@ -123,13 +125,13 @@ async def finish_redos(leading: LeaderContext) -> NoReturn:
                 refusals = suppress(BadInput, Conflict, TooLarge)  # `redo_unfinished` tells of it
                 with leading.leader.alone("finishing a redo"), refusals:
                     if not redos.repeat(command, None):
-                        with _owing_its_sequel(leading, command):
+                        with _owing_its_follow_up(leading, command):
                             outcome = await _carry_out(leading, command, None)
                             await _follow_up(leading, command.campaign, outcome)
-            for supplier in leading.catalog.site.sequels_owed:
+            for supplier in leading.catalog.site.follow_ups_owed:
                 with leading.leader.alone("finishing a redo"):
                     await _follow_up(leading, supplier, Outcome(changed=False, message=""))
-                _note_sequel(leading, supplier, owed=False)
+                _note_follow_up(leading, supplier, owed=False)
             failed = bool(redos.unfinished())
             with leading.leader.alone("counting the withdrawn outputs"):
                 await _count_withdrawn(leading)
@@ -238,15 +240,15 @@ async def _reviewed(
     redos.review(command, parts, ends)
     copying = (f". {its.name} copies shared files again" for its, _ in redos.recopying(parts))
     notes = reach.in_words(ends) + "".join(copying) + redos.claims_withdrawn(command, parts)
-    if sequel := redos.sequel(command.campaign):
-        later = await _in_turns(redos.foresee_sequel(sequel, parts))
-        if redos.needs_its_sequel(command):
-            reach.refuse_losses(leading.catalog, reach.dead_ends(leading.catalog, sequel, later))
-    if sequel and command.dry_run:
-        later = await _in_turns(redos.foresee_sequel(sequel, parts, with_others=True))
+    if follow_up := redos.follow_up(command.campaign):
+        later = await _in_turns(redos.foresee_follow_up(follow_up, parts))
+        if redos.needs_its_follow_up(command):
+            reach.refuse_losses(leading.catalog, reach.dead_ends(leading.catalog, follow_up, later))
+    if follow_up and command.dry_run:
+        later = await _in_turns(redos.foresee_follow_up(follow_up, parts, with_others=True))
         if not all(part.in_place for part in later):
-            forecast = await asyncio.to_thread(redos.forecast, sequel, later)
-            notes += f". To remake inputs of {sequel.campaign}, {forecast.message}"
+            forecast = await asyncio.to_thread(redos.forecast, follow_up, later)
+            notes += f". To remake inputs of {follow_up.campaign}, {forecast.message}"
     return parts, notes
 
 

@@ -11,6 +11,7 @@ from itertools import chain, islice
 
 from msgspec.structs import replace
 
+from carousel.common.units import count
 from carousel.core.engine import Engine
 from carousel.core.scheduler import Scheduler
 from carousel.core.status import campaign_rows, site_status
@@ -19,7 +20,6 @@ from carousel.core.views.census import Census
 from carousel.errors import NotFound
 from carousel.protocol.alarms import Alarm, AlarmKey
 from carousel.protocol.status import CampaignQuery, CampaignStatus, GroupStatus, Status
-from carousel.units import count
 
 TURN_CAMPAIGNS = 200
 MOST_TURN_PARTS, WORKERS_PER_PART = 5, 1_000

@@ -6,6 +6,7 @@ from typing import Any
 
 import polars as pl
 
+from carousel.common.units import moment
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.campaign import Campaign
@@ -15,7 +16,6 @@ from carousel.protocol.api import KeptLog, LogAnswer
 from carousel.protocol.people import TaskLog
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import log_name
-from carousel.units import moment
 
 ANSWER_S = 10
 

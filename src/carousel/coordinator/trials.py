@@ -19,8 +19,8 @@ from carousel.core.catalog.records import TaskState, pack, unpack
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.succession import chain_of, through
 from carousel.core.catalog.ties import head_of
-from carousel.core.steps.former import first_labels
 from carousel.core.steps.selection import Selection
+from carousel.core.steps.task_builder import first_labels
 from carousel.errors import BadInput, Conflict
 from carousel.inputs import first_tasks
 from carousel.protocol.api import TrialFailure, TrialFigures, TrialReport

@@ -11,9 +11,9 @@ from pathlib import Path
 
 from aiohttp import web
 
+from carousel.common.units import size
 from carousel.errors import NotFound, TooLarge
 from carousel.protocol.api import MAX_UPLOAD_BYTES, UPLOAD_GONE
-from carousel.units import size
 
 KEEP_S = 3_600
 MAX_KEPT_BYTES = 2 * MAX_UPLOAD_BYTES  # past this, the oldest go early

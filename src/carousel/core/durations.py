@@ -7,7 +7,7 @@ stand beside the code that measures them.
 from dataclasses import dataclass, replace
 from typing import Self
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 
 
 @dataclass(frozen=True, slots=True)

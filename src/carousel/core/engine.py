@@ -7,6 +7,7 @@ from typing import Any, Generic, Self, TypeVar
 
 from msgspec.structs import replace
 
+from carousel.common.units import count
 from carousel.core.campaigns.controls import Controls, Tasks
 from carousel.core.campaigns.corrections import Corrections
 from carousel.core.campaigns.growth import Growth
@@ -22,7 +23,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
 from carousel.core.interface import Job, Lookup, News, Peer, Ready, Settings
 from carousel.core.outputs import deletion
-from carousel.core.outputs.keeper import OutputKeeper
+from carousel.core.outputs.replicas.manager import ReplicaManager
 from carousel.core.peers.greetings import Greetings
 from carousel.core.peers.presence import Kind, Presence, State
 from carousel.core.peers.roster import Roster
@@ -37,7 +38,6 @@ from carousel.locality import prefetch
 from carousel.protocol import relay, room, storage, tape, worker
 from carousel.protocol.base import Message
 from carousel.protocol.commands import CampaignSpec, Command, DeleteOutputs, Outcome, Redo
-from carousel.units import count
 
 S = TypeVar("S", bound=Scheduling)
 
@@ -59,7 +59,7 @@ class Engine(Generic[S]):
         context.observers.append(lambda record, _: self._roster.applied(record))
         self.scheduler = scheduler(context)
         self._judge = Judge(context, self.scheduler.steps_behind)
-        self.outputs = OutputKeeper(context)
+        self.outputs = ReplicaManager(context)
         self._intake = Intake(context, self.scheduler)
         self.outdated = OutdatedOutputs(context)
         self.corrections = Corrections(context, self.scheduler, self._intake, self.outdated)
@@ -425,9 +425,9 @@ class Engine(Generic[S]):
             self.scheduler.receive(peer, report)
 
     def _relieve_tape(self) -> None:
-        for crew in self._tapes.crews.values():
-            relieved = crew.on_duty
-            if relief := crew.relieve():
+        for services in self._tapes.by_library.values():
+            relieved = services.on_duty
+            if relief := services.relieve():
                 if relieved.peer is not None:  # its next hello says what it has to give up
                     self._drop(relieved.peer)
                 self.scheduler.receive(*relief)

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 from carousel.core.catalog.records import Record
 from carousel.core.durations import Durations
 from carousel.core.portions import Portions
-from carousel.core.seats import Seats
+from carousel.core.sweep_limits import SweepLimits
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.commands import Outcome
@@ -28,7 +28,7 @@ class Settings:
     storage_nodes: Mapping[str, int]
     durations: Durations = field(default_factory=Durations)
     portions: Portions = field(default_factory=Portions)
-    seats: Seats = field(default_factory=Seats)
+    sweep_places: SweepLimits = field(default_factory=SweepLimits)
     seed: int = 0
     # The library of each tape service. The first of a library's is on duty to begin with.
     tape_services: Mapping[str, str] = field(default_factory=lambda: {TAPE: MAIN})

@@ -13,10 +13,10 @@ from carousel.core.recall.libraries import Libraries
 from carousel.core.recall.media import Media
 from carousel.core.recall.outages import Outages
 from carousel.core.recall.replanning import Replanner
-from carousel.core.recall.steering.entrance import PromisingEntrance
+from carousel.core.recall.steering.campaign_admission import PromisingAdmissions
 from carousel.core.recall.steering.steering import Steering
 from carousel.core.recall.visits import Visits
-from carousel.core.steps.production import Production
+from carousel.core.steps.manager import StepManager
 from carousel.core.tasks.blame import Blame
 from carousel.core.tasks.dispatch import Dispatcher
 from carousel.core.tasks.giving_way import GivingWay
@@ -35,23 +35,29 @@ class Parts:
         visits, self.outages = self.visits, Outages(context, self.visits, media)
         self.blame = Blame(context, queues, self.mover)
         self.workforce = self.blame.workforce
-        self.group_room = GroupRoom(context, lambda step: self.production.readers[step.id].starved)
+        self.group_room = GroupRoom(
+            context, lambda step: self.step_manager.readers[step.id].starved
+        )
         self.dispatcher = Dispatcher(
             context, buffer, queues, self.workforce, self.group_room.room_to_start
         )
         self.steering = steering = Steering(context, buffer, queues, visits, media)
-        entrance = partial(PromisingEntrance, context, (buffer, queues, steering))
-        self.replanner = Replanner(context, (buffer, queues, visits, media, steering), entrance)
-        self.entrance = self.replanner.entrance
+        admissions = partial(PromisingAdmissions, context, (buffer, queues, steering))
+        self.replanner = Replanner(context, (buffer, queues, visits, media, steering), admissions)
+        self.admissions = self.replanner.admissions
         self.holdups = holdups = SteeringHoldups(
             context.catalog, (queues, steering, self.replanner), self.workforce, self.dispatcher
         )
         parts = buffer, queues, visits, steering
-        self.preemption = Preemption(context, parts, self.entrance, holdups)
+        self.preemption = Preemption(context, parts, self.admissions, holdups)
         self.yielding = Yielding(context, parts, holdups, self.preemption)
         self.giving_way = GivingWay(context, queues, self.workforce, self.dispatcher)
-        self.production: Production = Production(
-            context, (self.buffer, queues), self.entrance, self.giving_way.stop, holdups.bars_reads
+        self.step_manager: StepManager = StepManager(
+            context,
+            (self.buffer, queues),
+            self.admissions,
+            self.giving_way.stop,
+            holdups.bars_reads,
         )
         # Until the workers are back, a task whose inputs an earlier leader staged may be running.
         self.awaits_workers = any(

@@ -140,7 +140,7 @@ class Scheduler(Observed):
             | r.FilesFailing,
         ):
             self._decided(record)
-        self.production.applied(record)
+        self.step_manager.applied(record)
         self.group_room.applied(record)
 
     def advance(self) -> None:
@@ -160,7 +160,7 @@ class Scheduler(Observed):
         self.giving_way.advance()  # after dispatch, so that only what is left over counts
         if not self.buffer.taking_in:
             self.mover.advance()  # before the steering, which would take the room
-        self.production.review_parents()
+        self.step_manager.review_parents()
         self._recall()
         self.visits.send_take_backs()
         if kept := self.buffer.send_deletes():  # last, so that each is judged on this step's claims
@@ -193,20 +193,20 @@ class Scheduler(Observed):
         return files[self.buffer.counted[files]]
 
     def spare_outputs(self, root: Campaign, until: float) -> None:
-        self.production.spare(root, until)
+        self.step_manager.spare(root, until)
 
     def steps_halted(self, root: Campaign) -> AbstractContextManager[None]:
-        return self.production.halted(root)
+        return self.step_manager.halted(root)
 
     def yet_to_form(self, step: Campaign, keys: NDArray[Any]) -> NDArray[np.bool_]:
-        return self.production.readers[step.id].former.wanted_among(keys)
+        return self.step_manager.readers[step.id].builder.wanted_among(keys)
 
     def steps_behind(self) -> list[Campaign]:
-        return self.production.behind()
+        return self.step_manager.behind()
 
     def has_queued_tasks(self, campaign: int) -> bool:
         queue = self.queues.all[campaign]
-        return self.entrance.waits(queue) or queue.campaign in self.steps_behind()
+        return self.admissions.waits(queue) or queue.campaign in self.steps_behind()
 
     def quota_left(self, campaign: Campaign) -> float:
         return self.group_room.quota_left(campaign)
@@ -214,7 +214,7 @@ class Scheduler(Observed):
     def crowded_out(self, campaign: int) -> bool:
         queue = self.queues.all[campaign]
         by_plan = campaign in self.replanner.crowded_out or campaign in self.replanner.behind_paused
-        return by_plan or self.entrance.is_crowded_out(queue)
+        return by_plan or self.admissions.is_crowded_out(queue)
 
     def deleting_for(self, campaign: int) -> set[int]:
         readers, queue = self.queues.readers, self.queues.all[campaign]
@@ -273,7 +273,7 @@ class Scheduler(Observed):
 
     def _waits_for_reads(self) -> bool:
         """Whether a campaign waits for a plan, or could run more tasks if it had their inputs."""
-        if any(map(self.entrance.waits, self.queues.on_tape.values())):
+        if any(map(self.admissions.waits, self.queues.on_tape.values())):
             return True
         return not self.awaits_workers and any(
             queue.open_tasks > len(queue.runs) and not (queue.ready_tasks() or queue.stalled)
@@ -283,20 +283,20 @@ class Scheduler(Observed):
     def _settle_failures(self) -> None:
         is_seeking = self.awaits_workers or self.queues.searching or self.buffer.taking_in
         self.blame.advance(tasks_known=not is_seeking)
-        self.production.advance(workers_known=not self.awaits_workers)
+        self.step_manager.advance(workers_known=not self.awaits_workers)
         if self.workforce.changed:
             self.workforce.count_slots()
             self.steering.reconsider()
-            self.entrance.review_lines()
+            self.admissions.review_lines()
             self._preemption_due = True
 
     def _recall(self) -> None:
         steering, lack = self.steering, self.steering.lack
         if self.outages.advance():
             self.media.reroute_all()
-            self.entrance.reach_again()
+            self.admissions.reach_again()
             steering.reconsider()
-        self.entrance.advance()
+        self.admissions.advance()
         if not self.buffer.taking_in:  # between the step's last new claim and its first read
             self.media.advance(self.buffer.by_file)
         self._order_reads()
@@ -306,7 +306,7 @@ class Scheduler(Observed):
             self.yielding.review()  # after the steering, which finds who keeps the drives idle
             self.preemption.review()
             self.holds.review()
-        self.entrance.seat_the_stuck()
+        self.admissions.enrol_the_stuck()
         self.replanner.advance()
         if self.buffer.unwanted:  # a campaign has just stood aside, and its reads are taken back
             self._order_reads()
@@ -323,13 +323,13 @@ class Scheduler(Observed):
         over = not queue.open_tasks or queue.campaign.facts.phase == Phase.CANCELLED
         if over and self.queues.retire(queue):
             self.blame.forget(queue, None)
-            self.entrance.stopped(queue)
+            self.admissions.stopped(queue)
         elif not queue.open_tasks:  # it may have ended, with abandoned tasks that could be retried
-            self.entrance.regroup([queue])
+            self.admissions.regroup([queue])
 
     def _changed(self, queue: TaskQueue) -> None:
         """What a campaign has left to read, or how urgently, is not as it was."""
-        if queue.id in self.queues.seats:
+        if queue.id in self.queues.sweep_places:
             self.replanner.replan()
         self._relist([queue])
 
@@ -393,12 +393,12 @@ class Scheduler(Observed):
                 self.queues.add_new()
                 self.workforce.count_slots_of(queue := self.queues.all[self.queues.known - 1])
                 self.preemption.watch(queue)
-                self.entrance.consider(queue)
+                self.admissions.consider(queue)
             case r.TasksListed():
-                self.entrance.consider(self.queues.all[record.campaign])
+                self.admissions.consider(self.queues.all[record.campaign])
             case r.Approved(opens=True):
                 self.workforce.recount()
-                self.entrance.consider(self.queues.all[record.campaign])
+                self.admissions.consider(self.queues.all[record.campaign])
             case r.Closed() | r.Approved():
                 self._retire(self.queues.all[record.campaign])
             case r.TasksAdded():
@@ -468,7 +468,7 @@ class Scheduler(Observed):
         if queue.campaign.reads_tape:
             self.queues.bring_back(queue)
             self._relist([queue])
-            self.entrance.consider(queue)
+            self.admissions.consider(queue)
 
     def _inventory_changed(self) -> None:
         self.media.forget(self._context.catalog.files.replaced[-1].ids)
@@ -488,7 +488,7 @@ class Scheduler(Observed):
         else:
             queues = list(table.values())
         self.queues.find_parties(queues)
-        self.entrance.regroup(queues)
+        self.admissions.regroup(queues)
         self._relist(queues)
 
     def _phase_changed(self, record: r.PhaseChanged) -> None:
@@ -502,12 +502,12 @@ class Scheduler(Observed):
             queue.probe_at(record.at)
             self.media.check_again()
         else:
-            if queue.id in self.queues.seats:
+            if queue.id in self.queues.sweep_places:
                 self.replanner.replan()
             self.queues.stop(queue)
             self.blame.forget(queue, None)
             self.workforce.cancel_hopeless(queue, queue.runs)
-            self.entrance.stopped(queue)
+            self.admissions.stopped(queue)
             self._retire(queue)
 
     def _tasks_changed(self, record: r.TasksChanged) -> None:
@@ -515,7 +515,7 @@ class Scheduler(Observed):
             return
         queue, tasks = self.queues.all[record.campaign], r.unpack(record.tasks)
         self.queues.states_changed(queue, tasks, record.state)
-        self.entrance.regroup([queue])
+        self.admissions.regroup([queue])
         if record.state == TaskState.OPEN:
             self._reopened(record)
             return
@@ -558,7 +558,7 @@ class Scheduler(Observed):
     def _amended(self, record: r.Paused | r.Amended) -> None:
         queue = self.queues.all[record.campaign]
         self.queues.upset(queue)
-        self.entrance.regroup([queue])
+        self.admissions.regroup([queue])
         if isinstance(record, r.Paused):
             self._relist([queue])
             if record.paused:
@@ -660,9 +660,9 @@ class Scheduler(Observed):
                 self.dispatcher.duplicate_stragglers(queue, least_s)
             if queue.held:
                 self.queues.weigh_held(queue)
-            queue.review_cramped()
+            queue.review_short_of_room()
             queue.feel_pulse(self._context.now, self._context.durations)
-            if queue.cramped and not self.awaits_workers:
+            if queue.short_of_room and not self.awaits_workers:
                 void_forerunners(self._context, queue)
             self.queues.let_sleep(queue)
             if queue.id not in self.queues.running:

@@ -20,7 +20,7 @@ from carousel.core.catalog.records import Phase
 from carousel.core.engine import Engine
 from carousel.core.forecast import proposal
 from carousel.core.forecast.forecaster import out_of_reach
-from carousel.core.outputs.delivery import DeliveryReport
+from carousel.core.outputs.delivery.manager import DeliveryReport
 from carousel.core.scheduler import Scheduler
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views.alarms import alarms
@@ -67,7 +67,7 @@ def newcomers_obstacle(
     look = Look(engine.context, engine.scheduler)
     if not parent:
         group = look.catalog.site.people.groups.get(owner or "", "")
-        is_full = look.turnstile.is_full(group)
+        is_full = look.group_limit.is_full(group)
         return f"it would be queued behind the other campaigns of {group}" if is_full else ""
     for queue in steps.makers(look, parent):
         wait = Waits(look).of(queue)
@@ -95,12 +95,12 @@ class _Rows:
 
     def _own_row(self, queue: TaskQueue) -> CampaignStatus:
         """Return the campaign's row without its redos."""
-        campaign, keeper, figures = (
+        campaign, replicas, figures = (
             queue.campaign,
             self._engine.outputs,
             self._engine.scheduler.figures,
         )
-        delivery = keeper.deliveries.report(campaign)
+        delivery = replicas.deliveries.report(campaign)
         wait = self._with_all_that_remains(queue, delivery)
         why, state = wait.why(), wait.state or state_by_phase(campaign)
         is_cancelled, is_over = (
@@ -133,10 +133,10 @@ class _Rows:
             buffer_bytes=figures.buffer_bytes(queue),
             tasks_per_s=0.0 if wait.stalled else figures.tasks_per_s(queue),
             uncollected=delivery.uncollected,
-            outputs_lost=keeper.lost(queue.id),
-            outputs_out_of_reach=keeper.out_of_reach(queue.id),
-            outputs_degraded=keeper.degraded(queue.id, self._doubted),
-            outputs_unspread=keeper.unspread(queue.id),
+            outputs_lost=replicas.lost(queue.id),
+            outputs_out_of_reach=replicas.out_of_reach(queue.id),
+            outputs_degraded=replicas.degraded(queue.id, self._doubted),
+            outputs_unspread=replicas.unspread(queue.id),
             outdated=self._engine.outdated.count(campaign),
         )
 
@@ -144,7 +144,7 @@ class _Rows:
         """Return its wait, or else a block that only its own row shows."""
         campaign, wait, catalog = queue.campaign, self.waits[queue], self.look.catalog
         name, has_run_out = campaign.name, endings.has_run_out(campaign)
-        owing = (catalog.campaign(it).root.supplies for it in catalog.site.sequels_owed)
+        owing = (catalog.campaign(it).root.supplies for it in catalog.site.follow_ups_owed)
         block = endings.forgotten_redo(campaign) if has_run_out or wait.state == "held" else None
         if not block and has_run_out and delivery.left and not campaign.facts.on_trial:
             kind = kinds.DELIVERY_LATE if delivery.alarms else kinds.DELIVERING
@@ -160,7 +160,7 @@ class _Rows:
 
     def _complete(self, campaign: Campaign, row: CampaignStatus) -> None:
         """Add what follows from the rows of its parent and its redos."""
-        keeper = self._engine.outputs
+        replicas = self._engine.outputs
         if step := campaign.step:
             account.add_parent(campaign, step, row, parent := self.by_id[step.parent.id])
             _follow_forecast(row, parent)
@@ -176,7 +176,9 @@ class _Rows:
             else:
                 row.finished_at = max(member.finished_at or 0 for member in members)
         # Nobody is told how a campaign has ended until its outputs are found, or are lost.
-        row.seeking = bool(row.outputs_out_of_reach or (row.outputs_degraded and keeper.seeking()))
+        row.seeking = bool(
+            row.outputs_out_of_reach or (row.outputs_degraded and replicas.seeking())
+        )
         if row.delivered and campaign is campaign.root:
             row.unmatched_routes = unmatched_routes(campaign)
         patterns = " or ".join(map(repr, row.unmatched_routes[:MAX_PATTERNS_SHOWN]))

@@ -10,8 +10,8 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context
 from carousel.core.engine import Engine
-from carousel.core.outputs.needs import kept
-from carousel.core.outputs.owed import owed, untold
+from carousel.core.outputs.delivery.owed import owed, untold
+from carousel.core.outputs.replicas.needs import kept
 from carousel.core.peers.presence import SUSPECT
 from carousel.core.recall.visits import Visits
 from carousel.core.scheduler import Scheduler
@@ -136,8 +136,8 @@ def _queues(queues: TaskQueues) -> None:
     _same("requests at work unseen", [q.id for q in asleep if q.at_work or q.held], [])
     troubled = {queue.id for queue in queues.all.existing() if queue.live and queue.troubled}
     _same("troubled campaigns unseen", troubled - queues.troubled.keys(), set())
-    _same("campaigns in the sweep", set(queues.swept), queues.live.keys() & queues.seats)
-    _same("requests", set(queues.requests), queues.live.keys() - queues.seats)
+    _same("campaigns in the sweep", set(queues.swept), queues.live.keys() & queues.sweep_places)
+    _same("requests", set(queues.requests), queues.live.keys() - queues.sweep_places)
     _same(
         "those that read tape", set(queues.live), {q.id for q in queues.on_tape.values() if q.live}
     )

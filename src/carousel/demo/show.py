@@ -8,6 +8,7 @@ from pathlib import Path
 
 from carousel.client import Client
 from carousel.client.answers import ending
+from carousel.common.units import size
 from carousel.config import Site, WorkerConfig
 from carousel.consensus.binary import find_etcd
 from carousel.demo import archive, verdict
@@ -17,8 +18,7 @@ from carousel.protocol.status import Status
 from carousel.rehearsal.disks import DiskWatch
 from carousel.site import init
 from carousel.site.local import LocalCluster
-from carousel.tape import ingest
-from carousel.units import size
+from carousel.tape.simulator import ingest
 
 BUFFER_FRACTION = 0.01
 LEAST_BUFFER_FILES = 40

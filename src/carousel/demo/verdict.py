@@ -9,12 +9,12 @@ import msgspec
 import polars as pl
 
 from carousel.client import Client
+from carousel.common.units import duration, size
 from carousel.config import Site
 from carousel.demo import archive
 from carousel.protocol.api import CampaignDetail
 from carousel.rehearsal import history, logs
 from carousel.tape import journal as tape_journal
-from carousel.units import duration, size
 
 
 class Promise(msgspec.Struct):

@@ -12,7 +12,7 @@ import polars as pl
 import pyarrow as pa
 from msgspec.structs import replace
 
-from carousel import units
+from carousel.common import units
 from carousel.core.catalog.bulk import FIELD
 from carousel.errors import BadInput
 from carousel.inputs import companions, listings, rucio, selection, values

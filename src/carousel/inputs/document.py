@@ -29,19 +29,21 @@ def _dotted(keys: Keys) -> str:
     return "".join(f".{key}" if isinstance(key, str) else f"[{key}]" for key in keys)[1:]
 
 
-def _lookalike(text: str, error: Exception) -> str:
-    """Text pasted from a page or a word processor has spaces, quotes and dashes of its own."""
+def _syntax_hint(text: str, error: Exception) -> str:
+    """Name a likely cause: text without quotes, or a word processor's spaces, quotes or dashes."""
     for line, column in re.findall(r"at line (\d+), column (\d+)", str(error)):
         for character in text.split("\n")[int(line) - 1][int(column) - 1 :]:
             if not character.isascii() and not character.isalnum():
                 name = unicodedata.name(character, "unnamed character").lower()
                 return f"; the line has a {name} (U+{ord(character):04X}): type it again in ASCII"
-    return ""
+    return '; text needs quotes, as in key = "text"' * str(error).startswith("Invalid value")
 
 
 class Document:
     def __init__(self, path: Path) -> None:
         self.path = path
+        if not os.path.exists(path) and os.path.isfile(meant := f"{path}.toml"):
+            raise BadInput(f"there is no file {path}; did you mean {meant}?")
         with reading(path):
             if path.stat().st_size > MAX_DOCUMENT_BYTES:
                 raise TooLarge(f"{path}: over 1 MiB; put a long list in a file of its own")
@@ -49,7 +51,8 @@ class Document:
         try:
             self.data = tomllib.loads(text)
         except (ValueError, RecursionError) as error:
-            raise BadInput(f"{path}: not valid TOML: {error}{_lookalike(text, error)}") from error
+            hint = _syntax_hint(text, error)
+            raise BadInput(f"{path}: not valid TOML: {error}{hint}") from error
         self._lines = text.split("\n")
 
     def spelt_plainly(self) -> dict[str, Any]:

@@ -35,6 +35,11 @@ SKIPPED_SCHEMA = pa.schema(
 )
 _NONE_UNKNOWN, _NONE_SKIPPED = UNKNOWN_SCHEMA.empty_table(), SKIPPED_SCHEMA.empty_table()
 _UNKNOWN_SHOWN = 3
+_UNKNOWN_ADVICE = (
+    ". `carousel ls` shows the inventory's names, and `carousel inventory list` its datasets. "
+    "Correct the inputs, add new files with `carousel inventory scan`, or submit with "
+    "--skip-unknown"
+)
 _OF_THE_FILE = "name", "scope", "size", "adler32"  # columns of a selection
 
 
@@ -318,7 +323,7 @@ def describe_unknown(unknown: pa.Table, advise: bool = True) -> str:
         if unknown.num_rows - 1 > len(others):
             examples = f"{unknown.num_rows - 1:,} more, such as {examples}"
         text += f", nor {'is' if unknown.num_rows == 2 else 'are'} {examples}"
-    return text + ". Correct the inputs, or submit with --skip-unknown" * advise
+    return text + _UNKNOWN_ADVICE * advise
 
 
 def _shared_ids(rules: Rules, archive: Archive) -> Ids:

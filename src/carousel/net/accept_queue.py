@@ -44,18 +44,18 @@ async def admitting(
 
     Callers wait in the kernel while `descriptor_fraction` of the limit on open files is in use.
     """
-    lobby = _AcceptQueue(door, admit, descriptor_fraction)
-    usher = asyncio.create_task(lobby.run())
+    upload_cache = _AcceptQueue(door, admit, descriptor_fraction)
+    usher = asyncio.create_task(upload_cache.run())
     try:
         yield
     finally:
-        tasks = [usher, *lobby.guests]
+        tasks = [usher, *upload_cache.guests]
         for task in tasks:
             task.cancel()
         try:
             await asyncio.wait(tasks)
         finally:
-            for connection in (door, *lobby.waiting):
+            for connection in (door, *upload_cache.waiting):
                 connection.close()
 
 

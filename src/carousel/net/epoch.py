@@ -3,7 +3,7 @@
 import zlib
 from pathlib import Path
 
-from carousel import files
+from carousel.common import files
 from carousel.errors import Corrupt
 
 

@@ -11,7 +11,7 @@ import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
-from carousel.waits import Stopper
+from carousel.common.waits import Stopper
 
 STATISTICS = "/proc/thread-self/schedstat"  # nanoseconds run, nanoseconds queued, and turns
 FRESH_S = 0.02  # a reading is used for so long

@@ -10,9 +10,9 @@ import aiohttp
 from aiohttp import WSMsgType, web
 from yarl import URL
 
+from carousel.common.waits import first
 from carousel.net import http, wire
 from carousel.protocol.people import CALL_HEADER, REASON_HEADER
-from carousel.waits import first
 
 _REQUEST_HEADERS = ("Authorization", REASON_HEADER, CALL_HEADER, "Content-Type", "Content-Length")
 _RESPONSE_HEADERS = ("Content-Type", "Content-Length", wire.LEADER_HEADER)

@@ -23,16 +23,16 @@ from typing import Any, Self, TypeVar
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from OpenSSL import SSL, crypto
 
+from carousel.common.streams import CACHED_BYTES, Adler32, FileSink, Sink
 from carousel.net import loopback, native, open_data, steps
 from carousel.net import proxy as proxies
 from carousel.net.native import ffi as _ffi
 from carousel.net.native import lib as _lib
 from carousel.net.steps import Broken as Broken
 from carousel.net.xxh3 import Xxh3
-from carousel.streams import CACHED_BYTES, Adler32, FileSink, Sink
 
 if NATIVE := native.IS_LOADED:
-    from carousel.net._errands import take
+    from carousel.net._transfer_pool import take
 
 log = logging.getLogger(__name__)
 
@@ -338,10 +338,10 @@ class Line:
         tagging = ctypes.addressof(self._tagging) if self._tagging else 0
         return self._socket.fileno(), self._handle, self._ticks, tagging
 
-    def _take(self, *errand: steps.Step, excused: int = 0) -> tuple[int, int]:
+    def _take(self, *transfer: steps.Step, excused: int = 0) -> tuple[int, int]:
         """Take steps natively. Returns the size and the adler32 of their outcome."""
         with piece() as space:
-            outcome = take(self._for_native(), errand, space)
+            outcome = take(self._for_native(), transfer, space)
         _, size, _, trouble, adler32 = steps.OUTCOME.unpack(outcome)
         if trouble and trouble != excused:
             raise steps.error_of(trouble)

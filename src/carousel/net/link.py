@@ -13,7 +13,7 @@ from pathlib import Path
 
 import aiohttp
 
-from carousel import waits
+from carousel.common import waits
 from carousel.config import Site
 from carousel.errors import CarouselError
 from carousel.net import dialling, epoch, fair_clock, http, wire

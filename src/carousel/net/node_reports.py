@@ -16,7 +16,8 @@ from typing import Any, NoReturn
 import aiohttp
 import msgspec
 
-from carousel import release, waits
+from carousel import release
+from carousel.common import waits
 from carousel.config import FILE_NAME, Cluster, Site
 from carousel.errors import CarouselError
 from carousel.net import http

@@ -2,8 +2,8 @@
 
 The server draws a key for one transfer, and sends it inside TLS. The bytes then follow on the same
 socket, outside TLS, in frames. After each frame comes its AEGIS-128X2 tag, whose nonce is the
-frame's number. A receiver checks a frame before it passes on any of its bytes. _errands.c moves
-the frames, and journal/open-data-channel.md has the choices.
+frame's number. A receiver checks a frame before it passes on any of its bytes. _transfer_pool.c
+moves the frames, and journal/open-data-channel.md has the choices.
 """
 
 import ctypes

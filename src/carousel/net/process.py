@@ -15,7 +15,7 @@ from typing import Any, NoReturn
 import msgspec
 import uvloop
 
-from carousel.threads import Threads
+from carousel.common.threads import Threads
 
 log = logging.getLogger(__name__)
 

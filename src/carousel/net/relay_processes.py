@@ -26,7 +26,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
-from carousel import waits
+from carousel.common import waits
 from carousel.config import Role, Site
 from carousel.net import accept_queue, http, process, wire
 from carousel.net.relay import Relay

@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any, Generic, Self, TypeVar, cast
 
-from carousel import files, units
+from carousel.common import files, units
 from carousel.config import ROLES, Role, Site
 from carousel.errors import CarouselError, Forbidden
 from carousel.net import descriptors, security

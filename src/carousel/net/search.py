@@ -11,7 +11,8 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from carousel import protocol, waits
+from carousel import protocol
+from carousel.common import waits
 from carousel.config import Site
 from carousel.errors import CarouselError, Forbidden, Unavailable, VersionMismatch
 from carousel.net import fair_clock, http, wire

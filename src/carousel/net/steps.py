@@ -1,6 +1,7 @@
-"""The steps of an errand: work that blocks on one line, and one file at a time. See errands.py.
+"""The steps of a transfer: work that blocks on one line, and one file at a time. See
+transfer_pool.py.
 
-A step is a kind, some bytes, a size and a number. _errands.c and walk.py take them.
+A step is a kind, some bytes, a size and a number. _transfer_pool.c and walk.py take them.
 """
 
 import os
@@ -16,7 +17,7 @@ SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENA
 SEND_BODY, FILL_BODY, TAKE_PAGES, HASH = range(12, 16)
 HUNG_UP, STALLED, MISMATCH, BAD_PIECE, TOO_LONG, FORGED = range(-1, -7, -1)
 ANY_SIZE = -1
-# As the native module gives it: errand, size, steps done, trouble and adler32.
+# As the native module gives it: transfer, size, steps done, trouble and adler32.
 OUTCOME = struct.Struct("qqiiI4x")
 
 Step = tuple[int, bytes | memoryview, int, int]
@@ -31,7 +32,7 @@ class Mismatch(OSError):
 
 
 class Outcome(NamedTuple):
-    """How an errand ended. It stops at the first step that fails."""
+    """How a transfer ended. It stops at the first step that fails."""
 
     steps_done: int
     error: OSError | CarouselError | None  # a line's is Broken

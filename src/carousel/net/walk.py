@@ -1,10 +1,10 @@
-"""Takes an errand's steps in Python, for a large file or without the native module."""
+"""Takes a transfer's steps in Python, for a large file or without the native module."""
 
 import contextlib
 import os
 from io import FileIO
 
-from carousel import streams
+from carousel.common import streams
 from carousel.errors import CarouselError
 from carousel.net import steps
 from carousel.net.line import FRAME_LENGTH, Line
@@ -12,12 +12,12 @@ from carousel.net.steps import Outcome, Step
 from carousel.net.xxh3 import Xxh3
 
 
-def take_all(line: Line, errand: tuple[Step, ...]) -> Outcome:
+def take_all(line: Line, transfer: tuple[Step, ...]) -> Outcome:
     """Take the steps on this thread."""
     walk, steps_done, error = _Walk(line), 0, None
     try:
         with walk.files:
-            for step in errand:
+            for step in transfer:
                 walk.take(*step)
                 steps_done += 1
     except (OSError, CarouselError) as caught:

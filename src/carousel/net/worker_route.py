@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import aiohttp
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 from carousel.config import Site
 from carousel.errors import CarouselError, Unavailable
 from carousel.net import dialling, fair_clock, http, wire

@@ -10,11 +10,11 @@ import re
 from collections import Counter
 from collections.abc import Callable
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
+from carousel.common.units import count, duration
 from carousel.errors import Unavailable
 from carousel.pilots.batch import BatchSystem, Pilot
 from carousel.protocol.status import PoolStatus
-from carousel.units import count, duration
 
 YOUNG_S = 300  # a pilot that has run for so long, in a pool that has run tasks, is proven
 CHANGING_S = 600  # a pilot that takes longer to start or to end is stalled

@@ -159,8 +159,9 @@ GUIDES: dict[str, Guide] = {
         "warning",
         "The campaign's destination does not take or show its files. Delivery is being retried.",
         "The outputs stay on the storage nodes, so the output area fills. No data is at risk.",
-        "Mend the destination or its credentials. The owner can also name another destination "
-        "with `carousel amend`.",
+        "Mend the destination or its credentials. If it has moved, the owner or an operator names "
+        "the new place with `amend --destination`. `--no-destination` ends all delivery, so leave "
+        "that to the owner.",
     ),
     "delivery_refused": Guide(
         "campaign",
@@ -321,8 +322,9 @@ GUIDES: dict[str, Guide] = {
         "critical",
         "Nothing can be read from a library: its tape service, its site or its drives are down.",
         "Every campaign that reads there stops once its staged files are used. No data is at risk.",
-        "Start the tape service on its own host. If it runs, `carousel library check FILE` tests "
-        "the site and the credentials.",
+        "If an operator has limited the drives, ask that person. Otherwise start the tape service "
+        "on its own host. If it runs, `carousel library check FILE` tests the site and the "
+        "credentials.",
     ),
     "tape_trouble": Guide(
         "site",

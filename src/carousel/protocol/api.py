@@ -72,6 +72,7 @@ class InventoryQuery(Strict, frozen=True, kw_only=True):
     uncovered: bool = False  # only those that are `absent` or `given_up`
     retired: bool = False
     members: bool = False  # by "entry": `files` name members of bundles, and not files
+    complete: bool = False  # with `members`: refuse a pattern that leads into an unindexed bundle
     # These two go with "entry". Names are summed by their text up to the first slash that comes
     # after this many characters, and `where` counts the files that are in the buffer or coming.
     depth: Annotated[int, Meta(ge=0, le=2**16)] = 0

@@ -15,7 +15,6 @@ from carousel.protocol.worker import Input
 NEEDED_FIELD = "inputs needed"  # in `Attempt.fields`. No column has such a name
 
 _FIRST_VARIABLE = re.compile(r"\bCAROUSEL_INPUT\b")
-_MAY_BE_COMMENT = re.compile(r"(?<![^\s;&|()])#.*")
 
 
 class Folders(msgspec.Struct, frozen=True, array_like=True):
@@ -67,7 +66,7 @@ class Naming(NamedTuple):
         """What may be a comment excuses nothing. Nor does `{inputs}` excuse `{input}`, since a
         command that has both may only print the former.
         """
-        numbers, first, every = _named([_MAY_BE_COMMENT.sub("", word) for word in command])
+        numbers, first, every = _named([shell.surely_code(word) for word in command])
         all_numbers, any_first, any_every = _named(command)
         first |= any_first and _named([shell.without_comments(word) for word in command])[1]
         finds_others = every or 0 in numbers or not (all_numbers or any_first)

@@ -8,9 +8,9 @@ from typing import Annotated
 
 import msgspec
 
+from carousel.common.units import size
 from carousel.errors import BadInput, TooLarge
 from carousel.protocol.sizes import MAX_SENT_BYTES, SEND_LESS, is_name
-from carousel.units import size
 
 PATH = "/v1/sent"
 MAGIC = b"carousel attachment 1\n"

@@ -75,7 +75,7 @@ class ManifestPage(msgspec.Struct):
     entries: list[Entry] = []
 
 
-class Parcel(Row):
+class DeliveryItem(Row):
     """An output to deliver, with all that its paths are made of."""
 
     key: OutputKey
@@ -92,8 +92,8 @@ class Parcel(Row):
     former_datasets: list[str] = []  # under which it is looked for too
     tree: Tree = msgspec.field(default_factory=Tree)
 
-    def namings(self) -> list["Parcel"]:
-        """Give the parcel under each name that its dataset has had, the present one first."""
+    def namings(self) -> list["DeliveryItem"]:
+        """Give the item under each name that its dataset has had, the present one first."""
         return [self, *(msgspec.structs.replace(self, dataset=it) for it in self.former_datasets)]
 
 
@@ -112,7 +112,7 @@ class DeliverOutputs(Message):
     token: int
     url: str  # of a folder or an object store
     mark: str  # that a folder must have
-    parcels: list[Parcel]
+    delivery_items: list[DeliveryItem]
     on_tape: bool = False  # an output arrives only once the site has archived it
     routes: list[Target] = []
     mounts: list[str] = []  # as in OpenDestination
@@ -237,7 +237,7 @@ class FindOutputs(Message):
     token: int
     url: str
     mark: str
-    parcels: list[Parcel]
+    delivery_items: list[DeliveryItem]
     on_tape: bool = False  # a file counts only if the site has it on tape
     routes: list[Target] = []
     mounts: list[str] = []  # as in OpenDestination
@@ -250,7 +250,7 @@ class ReadBackOutputs(Message):
     token: int
     url: str
     mark: str
-    parcels: list[Parcel]
+    delivery_items: list[DeliveryItem]
     sha256s: list[bytes]  # of each whole output
     on_tape: bool = False  # a file that is offline is recalled
     routes: list[Target] = []

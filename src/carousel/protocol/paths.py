@@ -7,7 +7,7 @@ from hashlib import blake2b
 
 from carousel.errors import Conflict
 from carousel.protocol.commands import Route
-from carousel.protocol.delivery import MANIFESTS, MARKS, ListedFolder, Parcel, Target
+from carousel.protocol.delivery import MANIFESTS, MARKS, DeliveryItem, ListedFolder, Target
 from carousel.protocol.patterns import matches
 
 PLACEHOLDERS = ("campaign", "task", "file", "attempt", "revision", "output_id")
@@ -26,11 +26,11 @@ def output_id(attempt: int, committed_at: float, seconds: float) -> str:
     return f"{attempt}-{digest.hexdigest()}"
 
 
-def may_clash(parcel: Parcel, template: str) -> bool:
+def may_clash(delivery_item: DeliveryItem, template: str) -> bool:
     """Tell whether another task may be given one of this output's paths. It is true for at least
     one of any two that are: the tasks `a` and `a/b`, say, with the files `b/c` and `c`.
     """
-    parts, values = PLACEHOLDER.split(template + "/"), _values(parcel)
+    parts, values = PLACEHOLDER.split(template + "/"), _values(delivery_item)
     if not {"attempt", "output_id"}.isdisjoint(parts[1::2]):
         return False
     unread = {"campaign", "task"}  # both must be told from the path alone, read from its start
@@ -60,19 +60,19 @@ def render(template: str, **values: object) -> str:
     return "/".join(part.replace(".", "%2E") if part in NOT_NAMES else part for part in parts)
 
 
-def paths_of(parcel: Parcel, template: str) -> list[str]:
-    """Give the path of each of the parcel's files."""
-    values = _values(parcel)
-    return [render(template, file=file.name, **values) for file in parcel.files]
+def paths_of(delivery_item: DeliveryItem, template: str) -> list[str]:
+    """Give the path of each of the item's files."""
+    values = _values(delivery_item)
+    return [render(template, file=file.name, **values) for file in delivery_item.files]
 
 
 def empty_folders(
-    parcel: Parcel, template: str, routes: Sequence[Route | Target]
+    delivery_item: DeliveryItem, template: str, routes: Sequence[Route | Target]
 ) -> list[ListedFolder]:
-    """Give each of the parcel's empty folders the path and the routes that a file would get."""
-    if not (names := parcel.tree.empty_folders):
+    """Give each of the item's empty folders the path and the routes that a file would get."""
+    if not (names := delivery_item.tree.empty_folders):
         return []
-    values, template = _values(parcel), template * template.endswith("{file}")
+    values, template = _values(delivery_item), template * template.endswith("{file}")
     return [
         ListedFolder(names[n], render(template, file=names[n], **values), url)
         for url, share in shares(names, routes).items()
@@ -80,10 +80,14 @@ def empty_folders(
     ]
 
 
-def _values(parcel: Parcel) -> dict[str, object]:
-    values = {"campaign": parcel.campaign, "task": parcel.task, "revision": parcel.revision}
-    values |= {"attempt": parcel.key.attempt, "output_id": parcel.output_id}
-    return values | {"dataset": parcel.dataset or NO_DATASET}
+def _values(delivery_item: DeliveryItem) -> dict[str, object]:
+    values = {
+        "campaign": delivery_item.campaign,
+        "task": delivery_item.task,
+        "revision": delivery_item.revision,
+    }
+    values |= {"attempt": delivery_item.key.attempt, "output_id": delivery_item.output_id}
+    return values | {"dataset": delivery_item.dataset or NO_DATASET}
 
 
 def shares(names: Sequence[str], routes: Sequence[Route | Target]) -> dict[str, list[int]]:

@@ -2,7 +2,7 @@
 
 import re
 import shlex
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from carousel.errors import BadInput
 
@@ -59,7 +59,11 @@ _LIFTS_STRICTNESS = re.compile(
 )
 _EVALUATES = re.compile(r"\beval\s")
 _BYPASSES_ALIAS = re.compile(r"""(?:[\\'"]|\b(?:builtin|command)\s+)eval\s""")
-_QUOTED = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*+"|(?<!\S)#[^\n]*""", re.DOTALL)
+_IN_QUOTES = r"""'[^']*'|"(?:\\.|[^"\\])*+\""""
+_QUOTED = re.compile(rf"\\.|{_IN_QUOTES}|(?<!\S)#[^\n]*", re.DOTALL)
+_MAY_BE_COMMENT = re.compile(
+    rf"(?s)\\ #|\\.|(?P<quoted>{_IN_QUOTES})|(?<![^\s;&|()])(?P<comment>#[^\n]*)"
+)
 # Only those that cannot be the end of a quoted text, with code after it.
 _COMMENT = re.compile(r"""(?m)^[ \t]*#[^;&|\n]*$|(?<!\S)(?<!\\\s)#[^'"`}\n]{0,400}$""")
 # The rest are for lines without what is quoted.
@@ -99,6 +103,27 @@ def shown(command: Sequence[str]) -> str:
 def without_comments(lines: str) -> str:
     """Return the lines less what is surely a comment."""
     return _COMMENT.sub("", lines)
+
+
+def surely_code(lines: str) -> str:
+    """Return the lines less what may be a comment, which inside quotes ends with the quotes.
+
+    A quote may span lines, or be a lone apostrophe in a here-document. So the text is read both
+    whole and line by line.
+    """
+    readings = [(0, len(lines)), *(line.span() for line in re.finditer(".+", lines))]
+    kept = list(lines)
+    for start, end in (span for reading in readings for span in _comments(lines, *reading)):
+        kept[start:end] = " " * (end - start)
+    return "".join(kept)
+
+
+def _comments(text: str, start: int, end: int) -> Iterator[tuple[int, int]]:
+    for match in _MAY_BE_COMMENT.finditer(text, start, end):
+        if match["quoted"]:
+            yield from _comments(text, match.start() + 1, match.end() - 1)
+        elif match["comment"]:
+            yield match.span()
 
 
 def is_function(command: Sequence[str]) -> bool:

@@ -4,9 +4,9 @@ from collections.abc import Mapping
 
 import msgspec
 
+from carousel.common.units import size
 from carousel.errors import BadInput, TooLarge
 from carousel.protocol.commands import Sent
-from carousel.units import size
 
 MAX_SETTINGS_BYTES = 2**20 + 2**16  # a campaign's file of 1 MiB, with all its defaults
 # For a campaign. Every pilot fetches them from a coordinator: see journal/sent-files.md.

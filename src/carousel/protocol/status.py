@@ -5,9 +5,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from carousel.common.units import moment
 from carousel.protocol.alarms import CAMPAIGN_KINDS, Alarm
 from carousel.protocol.tape import MAIN
-from carousel.units import moment
 
 CampaignState = Literal[
     "queued", "running", "paused", "suspended", "aside", "held", "delivering", "idle", "done",

@@ -189,7 +189,7 @@ class OutputSpace(Message):
     output_bytes: int
     output_limit_bytes: int
     full: bool
-    cramped: bool = False  # it has lately had no room for an output, which may be a large one
+    short_of_room: bool = False  # it has lately had no room for an output, which may be a large one
     salvaging: bool = False  # it has outputs beside a damaged database that it cannot take in yet
 
 

@@ -5,8 +5,8 @@ from collections.abc import Collection
 from enum import IntEnum
 from typing import Literal
 
+from carousel.common.units import count
 from carousel.protocol.base import Message, Row
-from carousel.units import count
 
 TAPE = "tape"  # the name of a cluster's first tape service
 MAIN = "main"  # the name of its first library, which `[tape]` describes

@@ -247,7 +247,7 @@ class WorkerHello(Message):
     release: str = ""
 
 
-class Cramped(Row):
+class ShortOfRoom(Row):
     """An attempt whose output waits, since no two storage nodes have room for it."""
 
     attempt: int
@@ -272,7 +272,7 @@ class Report(Message):
     results: list[Result] = []
     ended: list[Ended] = []
     draining: bool = False  # send no more work
-    cramped: list[Cramped] = []  # each change, and on a new connection the last again
+    short_of_room: list[ShortOfRoom] = []  # each change, and on a new connection the last again
     logs: list[LogTail] = []
     # So many more attempts it wants to hold, since its tasks are short or store with no slot.
     extra: Annotated[int, msgspec.Meta(ge=0, le=2**20)] = 0

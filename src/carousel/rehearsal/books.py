@@ -17,7 +17,7 @@ from carousel.protocol.storage import OutputKey
 from carousel.rehearsal import standin
 from carousel.rehearsal.history import Account
 from carousel.rehearsal.stage import Part
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 
 COLUMNS = ["task", "task_id", "attempt", "committed_at", "sequence", "sha256", "nodes"]
 PARALLEL_READS = 512

@@ -10,14 +10,14 @@ from pathlib import Path
 
 import msgspec
 
+from carousel.common.eventlog import EventLog
 from carousel.config import Site
-from carousel.eventlog import EventLog
 from carousel.net import process
 from carousel.protocol.worker import Input
 from carousel.rehearsal.script import Folders, Origin, Script
 from carousel.rehearsal.standin import StandIn, sleep_until
 from carousel.sim.scenario import Pool
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 from carousel.worker.job import Job, Output
 from carousel.worker.node import Offer, Worker
 from carousel.worker.pilot import serve

@@ -16,15 +16,15 @@ from typing import Final
 
 import numpy as np
 
-from carousel import eventlog
+from carousel.common import eventlog
+from carousel.common.eventlog import EventLog
 from carousel.errors import BadInput
-from carousel.eventlog import EventLog
 from carousel.protocol.status import Status
 from carousel.protocol.tape import MAIN, TAPE
 from carousel.rehearsal.options import Fault, Kind, Options
 from carousel.rehearsal.stage import Stage
 from carousel.site.local import LocalCluster
-from carousel.tape import conditions
+from carousel.tape.simulator import conditions
 from carousel.worker.proc import children_of
 
 GAP_S = (0.5, 4.0)

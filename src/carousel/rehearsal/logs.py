@@ -10,7 +10,7 @@ from typing import Any
 import polars as pl
 from polars import col
 
-from carousel import eventlog
+from carousel.common import eventlog
 
 Schema = Mapping[str, type[pl.DataType]]
 

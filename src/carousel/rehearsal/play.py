@@ -10,8 +10,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 import msgspec
 import pyarrow as pa
 
-from carousel import files
 from carousel.client import Client
+from carousel.common import files
 from carousel.errors import BadInput, NotFound, Unavailable
 from carousel.inputs import selection
 from carousel.protocol.api import Submission
@@ -23,7 +23,7 @@ from carousel.rehearsal.script import Origin
 from carousel.rehearsal.stage import Part, Stage
 from carousel.sim.scenario import Scenario
 from carousel.site.local import LocalCluster
-from carousel.tape import conditions
+from carousel.tape.simulator import conditions
 
 STEP_S = 0.02
 STATUS_EVERY_S = 0.25

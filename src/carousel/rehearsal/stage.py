@@ -22,8 +22,8 @@ from carousel.rehearsal.options import Options
 from carousel.rehearsal.script import BEHAVIOUR, Folders, Script
 from carousel.sim.scenario import Campaign, Scenario, Work, spec_of
 from carousel.site import init
-from carousel.tape import recipe, synthetic
 from carousel.tape.rest import rehearsal as tape_site
+from carousel.tape.simulator import recipe, synthetic
 
 # Files shrink until the archive is about this large, but stay between these two sizes.
 ARCHIVE_BYTES = 500_000_000

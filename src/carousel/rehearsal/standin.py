@@ -12,10 +12,11 @@ from numpy.typing import NDArray
 from carousel.protocol.worker import Input
 from carousel.rehearsal.script import Folders, Origin
 from carousel.sim.scenario import Event
-from carousel.storage.client import StorageClient
+from carousel.transfer.client import StorageClient
 from carousel.worker.cache import Cache
 from carousel.worker.inputs import fetch_each
-from carousel.worker.job import INPUT_PATIENCE_S, Job, NoResult, Output
+from carousel.worker.job import INPUT_PATIENCE_S, Job, Output
+from carousel.worker.outcomes import NoResult
 
 OUTPUT_NAME = "digest.txt"
 TIMER_GRAIN_S = 0.001

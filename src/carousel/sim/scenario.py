@@ -24,7 +24,7 @@ from carousel.inputs.source import Source
 from carousel.protocol.commands import CampaignSpec, Count, KeepFor, Name, Priority, Seconds, Strict
 from carousel.protocol.drive_kinds import DRIVE_KINDS
 from carousel.protocol.tape import MAIN, MAX_LIBRARIES, Timing
-from carousel.tape.machine import timing_of
+from carousel.tape.simulator.machine import timing_of
 
 FILE_NAME = "scenario.toml"
 BATCH_ROWS = 100_000

@@ -4,9 +4,9 @@ from pathlib import Path
 
 from msgspec.structs import asdict
 
+from carousel.common.units import count, duration, size
 from carousel.sim.scenario import Scenario
 from carousel.sim.world import Simulation, Summary
-from carousel.units import count, duration, size
 from carousel.web import report
 
 

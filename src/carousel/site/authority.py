@@ -12,7 +12,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
-from carousel import files
+from carousel.common import files
 from carousel.config import Listener, Site
 from carousel.errors import BadInput, NotFound
 from carousel.net import authorities, security

@@ -4,7 +4,8 @@ import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
-from carousel import config, files
+from carousel import config
+from carousel.common import files
 from carousel.config import ROLES, CoordinatorConfig, Role, Site
 from carousel.consensus.folder import Folder
 from carousel.errors import Conflict, NotFound

@@ -7,7 +7,7 @@ import secrets
 import time
 from pathlib import Path
 
-from carousel import files, units
+from carousel.common import files, units
 from carousel.config import ROLES, CoordinatorConfig, Listener, Role, Site
 from carousel.errors import BadInput, Conflict, Forbidden, NotFound
 from carousel.net import authorities, security

@@ -9,7 +9,8 @@ from typing import Any
 
 import msgspec
 
-from carousel import config, files
+from carousel import config
+from carousel.common import files
 from carousel.config import (
     AnyTapeConfig,
     Cluster,
@@ -169,7 +170,10 @@ def _found(folder: Path, cluster: Cluster) -> Site:
         raise BadInput("take an odd number of coordinators: an even one survives no more failures")
     for name in (config.FILE_NAME, "secrets", "data"):
         if (folder / name).exists():
-            raise Conflict(f"{folder / name} exists already: `init` needs a new folder")
+            raise Conflict(
+                f"{folder / name} exists already, and `init` replaces nothing. Start that cluster "
+                "with `carousel up`, or name a new folder with --cluster"
+            )
     files.make_folder(folder)
     files.write_atomic(folder / config.FILE_NAME, text)
     site = Site(folder)

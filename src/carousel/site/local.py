@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -11,9 +12,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
-from carousel import files
 from carousel.client import Client
 from carousel.client.transport import NoLeader
+from carousel.common import files
 from carousel.config import Site
 from carousel.errors import CarouselError, Conflict, NotFound, Unavailable
 from carousel.net import http, ports, process
@@ -111,6 +112,16 @@ class LocalCluster:
                 if time.monotonic() > deadline:
                     raise kind(f"not ready after {timeout_s:g} s: {missing}. See {self.log('*')}")
                 time.sleep(2 * POLL_S)
+
+    def wait_for_storage(self, timeout_s: float = READY_TIMEOUT_S) -> None:
+        """Return once each storage node that was started here listens. That needs no leader."""
+        deadline = time.monotonic() + timeout_s
+        for node in self.site.cluster.storage:
+            while node.name in self._children and not _listens(node.host, node.port):
+                self.check()
+                if time.monotonic() > deadline:
+                    raise Unavailable(f"{node.name} does not listen. See {self.log(node.name)}")
+                time.sleep(POLL_S)
 
     def has_majority(self) -> bool:
         """Say whether most coordinators run, and most of any witnesses."""
@@ -247,6 +258,12 @@ def _commands(site: Site, journal: Path | None) -> dict[str, list[str]]:
     for worker in site.cluster.worker[1:]:  # two must not hand out the same devices
         words[worker.name] += ["--gpus", "none"]
     return {name: [*CAROUSEL, *own, "--cluster", str(site.folder)] for name, own in words.items()}
+
+
+def _listens(host: str, port: int) -> bool:
+    with suppress(OSError), socket.create_connection((host, port), http.CONNECT_TIMEOUT_S):
+        return True
+    return False
 
 
 def _require_ports(name: str, host: str, numbers: Iterable[int]) -> None:

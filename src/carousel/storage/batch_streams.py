@@ -1,6 +1,6 @@
 """Both ends of the streams that carry the small files of a batch of tasks.
 
-Each stream costs the node two errands, however many files it has. A client that meets any trouble
+Each stream costs the node two transfers, however many files it has. A client that meets any trouble
 moves the files one by one, and only that way finds out what is wrong with a file or a node.
 """
 
@@ -10,17 +10,17 @@ import hashlib
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from io import FileIO
 
-from carousel import streams
+from carousel.common import streams
 from carousel.errors import BadInput, CarouselError, Unavailable
 from carousel.net import steps
 from carousel.net.steps import Outcome, Step
 from carousel.protocol.worker import Input
-from carousel.storage import wire
-from carousel.storage.batcher import Done
 from carousel.storage.buffer import Buffer
-from carousel.storage.call import Call
 from carousel.storage.outputs import Outputs
-from carousel.storage.pipe import framed
+from carousel.transfer import wire
+from carousel.transfer.batcher import Done
+from carousel.transfer.call import Call
+from carousel.transfer.pipe import framed
 
 MOST_RECEIVED_BYTES = 256 << 20  # that a node holds in memory for all such streams together
 
@@ -61,21 +61,21 @@ class BatchServer:
 
     async def send_copies(self, run: Run, request: wire.GetCopies) -> None:
         """Send a reply and the bytes of each copy, or a refusal in their place."""
-        errand: list[Step] = []
+        transfer: list[Step] = []
         for copy in request.copies:
             try:
                 await self._buffer.look_at(copy)
                 path, entry = self._buffer.locate(copy)
             except CarouselError as error:
-                errand.append(steps.send(framed(wire.refusal(error))))
+                transfer.append(steps.send(framed(wire.refusal(error))))
                 continue
             head = framed(wire.Reply(size=entry.size, adler32=entry.adler32))
-            errand += steps.open_file(path, entry.size), steps.send_file(head, 0, entry.size)
-        while (sent := await run(*errand)).error:
-            if errand[sent.steps_done][0] != steps.OPEN:
+            transfer += steps.open_file(path, entry.size), steps.send_file(head, 0, entry.size)
+        while (sent := await run(*transfer)).error:
+            if transfer[sent.steps_done][0] != steps.OPEN:
                 raise Unavailable("the storage node could not read the file to its end")
             refusal = wire.refusal(Unavailable("the copy cannot be opened: ask for it alone"))
-            errand[: sent.steps_done + 2] = [steps.send(framed(refusal))]
+            transfer[: sent.steps_done + 2] = [steps.send(framed(refusal))]
 
     async def store(self, run: Run, request: wire.PutOutputs) -> None:
         """Return once all the outputs are stored. After an error, any of them may be."""
@@ -97,7 +97,7 @@ class BatchServer:
 
     async def _write(self, run: Run, puts: list[wire.PutOutput], body: memoryview) -> None:
         verdicts: asyncio.Queue[CarouselError | None] = asyncio.Queue()
-        errand: list[Step] = []
+        transfer: list[Step] = []
         commits: list[tuple[Callable[[bool, Done], None], bool]] = []
         with contextlib.ExitStack() as drafts:
             for put in puts:
@@ -109,9 +109,9 @@ class BatchServer:
                     continue
                 drafting = self._outputs.drafting(put.key, put.size, put.sha256, new=True)
                 draft, commit = drafts.enter_context(drafting)
-                errand += steps.create(draft, put.size), steps.pour(data, put.size), steps.sync()
+                transfer += steps.create(draft, put.size), steps.pour(data, put.size), steps.sync()
                 commits.append((commit, hashlib.sha256(data).digest() == put.sha256))
-            if errand and (error := (await run(*errand)).error):
+            if transfer and (error := (await run(*transfer)).error):
                 raise error
             for commit, is_sound in commits:
                 commit(is_sound, verdicts.put_nowait)

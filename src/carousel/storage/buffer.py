@@ -19,16 +19,16 @@ from pathlib import Path
 
 import numpy as np
 
-from carousel import files, streams, waits
+from carousel.common import files, streams, waits
+from carousel.common.eventlog import EventLog
+from carousel.common.threads import Threads
 from carousel.errors import CarouselError, Conflict, Corrupt, NoRoom, NotFound, Unavailable
-from carousel.eventlog import EventLog
 from carousel.net import descriptors
 from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.listing import Rows, among, joined, pack_listed, without, without_editions
 from carousel.protocol.room import CopiesSynced
 from carousel.protocol.storage import Copy, CopyListing, ListCopies, NewsPace, Removed, Staged
-from carousel.storage import disk, old_copies
-from carousel.storage.batcher import Batcher, Done
+from carousel.storage import old_copies
 from carousel.storage.copy_files import (
     Lapsed,
     adler32_of,
@@ -52,8 +52,9 @@ from carousel.storage.entry import Arrival, Entry, check, entry_of, rename
 from carousel.storage.footprint import MAX_BLOCK_BYTES, Footprint
 from carousel.storage.parting import Parting
 from carousel.storage.removals import Removals
-from carousel.storage.wire import SMALL_BYTES
-from carousel.threads import Threads
+from carousel.transfer import disk
+from carousel.transfer.batcher import Batcher, Done
+from carousel.transfer.wire import SMALL_BYTES
 
 log = logging.getLogger(__name__)
 

@@ -10,11 +10,11 @@ from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Any
 
+from carousel.common.threads import Threads
 from carousel.errors import CarouselError, NoRoom
 from carousel.net import descriptors
 from carousel.protocol.storage import NAMELESS, OutputKey
 from carousel.storage.output_index import Layout, OutputIndex
-from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
 

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from io import FileIO
 from pathlib import Path
 
-from carousel import streams
+from carousel.common import streams
 from carousel.errors import Conflict
 from carousel.net import descriptors
 from carousel.storage.copy_table import Records, name_of

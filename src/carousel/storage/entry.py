@@ -12,17 +12,17 @@ from io import FileIO
 from pathlib import Path
 from typing import Literal
 
-from carousel import files, streams, waits
+from carousel.common import files, streams, waits
+from carousel.common.eventlog import EventLog
 from carousel.errors import Corrupt
-from carousel.eventlog import EventLog
 from carousel.net import steps
-from carousel.net.errands import Errands
 from carousel.net.line import Line
+from carousel.net.transfer_pool import TransferPool
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.room import TakeCopy
 from carousel.protocol.storage import Copy
 from carousel.storage.copy_table import SUFFIXES, Record, stem_of
-from carousel.storage.wire import SMALL_BYTES, PullCopy, PutCopy
+from carousel.transfer.wire import SMALL_BYTES, PullCopy, PutCopy
 
 log = logging.getLogger(__name__)
 
@@ -167,21 +167,23 @@ class Arrival:
         if wanted_adler32 == NO_CHECKSUM:
             self.sync_name()
 
-    async def pour(self, errands: Errands, line: Line, start: bytes, adler32: int) -> None:
-        """Do all of the above in one errand. The bytes are `start`, and then the line's."""
+    async def pour(
+        self, transfer_pool: TransferPool, line: Line, start: bytes, adler32: int
+    ) -> None:
+        """Do all of the above in one transfer. The bytes are `start`, and then the line's."""
         entry = self._spend(adler32)
         settled = entry.name_with(adler32, "ok")
-        errand = (
+        transfer = (
             steps.create(self._prefix + entry.name, entry.size),
             steps.pour(start, entry.size),
             steps.sync(),
             steps.rename(self._prefix + settled, adler32),
         )
-        came = await errands.run(line, *errand)
-        if came.steps_done == len(errand) or not came.error:
+        came = await transfer_pool.run(line, *transfer)
+        if came.steps_done == len(transfer) or not came.error:
             entry.suffix = "ok"
             return
-        failed = errand[came.steps_done][0]
+        failed = transfer[came.steps_done][0]
         if failed in (steps.SYNC, steps.RENAME):
             check(entry, entry.size, came.adler32, adler32)
         if failed != steps.SYNC:

@@ -4,7 +4,7 @@ import os
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from carousel import files
+from carousel.common import files
 
 
 def move_all(moves: Sequence[tuple[str, str]]) -> list[OSError | None]:

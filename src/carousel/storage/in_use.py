@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from carousel import files
+from carousel.common import files
 from carousel.config import Listener
 from carousel.errors import Conflict
 

@@ -11,10 +11,10 @@ from pathlib import Path
 
 import msgspec
 
-from carousel import files
+from carousel.common import files
+from carousel.common.threads import Threads
 from carousel.protocol.storage import Sharing
 from carousel.storage.old_copies import OLD_FILE
-from carousel.threads import Threads
 
 log = logging.getLogger(__name__)
 

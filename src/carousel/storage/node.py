@@ -11,12 +11,12 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from carousel import files, streams, waits
-from carousel.backoff import Backoff
+from carousel.common import files, streams, waits
+from carousel.common.backoff import Backoff
+from carousel.common.eventlog import EventLog
 from carousel.config import Site
 from carousel.consensus import witness
 from carousel.errors import CarouselError, Conflict, Corrupt, NotFound, Unavailable
-from carousel.eventlog import EventLog
 from carousel.net import descriptors, health, http, process
 from carousel.net.link import LeaderLink
 from carousel.protocol import listing
@@ -25,10 +25,9 @@ from carousel.protocol.base import Message
 from carousel.protocol.delivery import Order
 from carousel.protocol.room import Mirrors, PromoteMirror, SyncCopies, TakeCopy
 from carousel.protocol.worker import Input
-from carousel.storage import in_use, mounted, port_demux, probe, salvage, scrub, server
-from carousel.storage.client import StorageClient
+from carousel.storage import in_use, mounted, port_demux, salvage, scrub, server
+from carousel.storage.destinations import Exporter, identity
 from carousel.storage.entry import copy_of
-from carousel.storage.export import Exporter, identity
 from carousel.storage.last_share import LastShare
 from carousel.storage.mirrors import NodeMirrors
 from carousel.storage.output_index import Layout
@@ -37,7 +36,9 @@ from carousel.storage.pins import PinBuffer, buffer_of
 from carousel.storage.readers import Readers
 from carousel.storage.saved_holds import SavedHolds
 from carousel.storage.space import Space
-from carousel.storage.wire import SMALL_BYTES, Reply
+from carousel.transfer import probe
+from carousel.transfer.client import StorageClient
+from carousel.transfer.wire import SMALL_BYTES, Reply
 
 log = logging.getLogger(__name__)
 

@@ -10,8 +10,8 @@ from collections.abc import Iterator
 
 from carousel.errors import Unavailable
 from carousel.net import descriptors, http
-from carousel.storage import wire
-from carousel.storage.channel import Outbox
+from carousel.transfer import wire
+from carousel.transfer.channel import Outbox
 
 MAX_CHANNELS = 1_024  # with TLS, each takes about 124 kB
 DESCRIPTOR_FRACTION = 1 / 8  # of the node's limit on open files

@@ -21,11 +21,12 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from carousel import files, streams
+from carousel.common import files, streams
 from carousel.errors import CarouselError, Conflict
 from carousel.net import descriptors
 from carousel.protocol.storage import NAMELESS, ROW_BYTES, OutputKey
-from carousel.storage import disk, filing
+from carousel.storage import filing
+from carousel.transfer import disk
 
 log = logging.getLogger(__name__)
 

@@ -21,7 +21,8 @@ from io import FileIO
 from pathlib import Path
 from typing import TypeVar
 
-from carousel import streams, waits
+from carousel.common import streams, waits
+from carousel.common.threads import Threads
 from carousel.errors import (
     BadInput,
     CarouselError,
@@ -43,13 +44,13 @@ from carousel.protocol.storage import (
     OutputSpace,
     PaceOutputs,
 )
-from carousel.storage import disk, output_index, wal
-from carousel.storage.batcher import Batcher, Done
+from carousel.storage import output_index, wal
 from carousel.storage.collector import Collector
 from carousel.storage.output_index import BALLAST_BYTES, Layout, Output, OutputIndex
 from carousel.storage.pacing import Pacing
-from carousel.storage.wire import SMALL_BYTES
-from carousel.threads import Threads
+from carousel.transfer import disk
+from carousel.transfer.batcher import Batcher, Done
+from carousel.transfer.wire import SMALL_BYTES
 
 log = logging.getLogger(__name__)
 
@@ -58,7 +59,7 @@ T = TypeVar("T")
 KEPT_FREE_BYTES = 32 << 20  # of the disk, for the node to start and to delete. No output takes them
 KEPT_FREE_FILES = 64  # likewise
 HOLD_S = 60.0
-CRAMPED_S = 10.0  # from a refusal for want of room
+SHORT_OF_ROOM_S = 10.0  # from a refusal for want of room
 MAX_LOSSES_TOLD = 10_000  # to a new leader, whose check finds the rest
 REPORT_S = 1.0
 UNREADABLE_S = 600.0  # what gives read errors for so long is taken to have a bad sector
@@ -83,7 +84,7 @@ class Outputs:
         self._full = self._disk_full = False
         self._disk_bytes = math.inf  # the outputs' bytes, and the free ones, when last measured
         self._free_files = math.inf  # less one for each large output that has begun since
-        self._cramped_until = 0.0
+        self._short_of_room_until = 0.0
         self._salvaging = False
         self._told: OutputSpace | None = None
         self._small = Batcher[Output](lambda rows: self.write(lambda shelf: shelf.add_small(rows)))
@@ -102,7 +103,7 @@ class Outputs:
         self._read_thread = Threads(1, "read").started()
         if folder.is_dir() and shutil.disk_usage(folder).free < BALLAST_BYTES:
             self.layout.drop_ballast()
-        wal.fold_if_cramped(self.layout)
+        wal.fold_if_short_of_room(self.layout)
         try:
             self.layout.check_header()
             with contextlib.ExitStack() as on_failure:
@@ -159,8 +160,10 @@ class Outputs:
         self._unreadable_since.pop(attempt, None)
 
     def space(self) -> OutputSpace:
-        cramped = time.monotonic() < self._cramped_until
-        return OutputSpace(self.used_bytes, self.limit_bytes, self._full, cramped, self._salvaging)
+        short_of_room = time.monotonic() < self._short_of_room_until
+        return OutputSpace(
+            self.used_bytes, self.limit_bytes, self._full, short_of_room, self._salvaging
+        )
 
     def set_salvaging(self, salvaging: bool) -> None:
         """The leader hears at once, and so before any listing that leaves such outputs out."""
@@ -219,7 +222,7 @@ class Outputs:
                 if not self.fits_on_disk(size):
                     raise NoRoom(f"the storage node's disk has no room for {size} more bytes")
             except NoRoom:
-                self._cramped_until = time.monotonic() + CRAMPED_S
+                self._short_of_room_until = time.monotonic() + SHORT_OF_ROOM_S
                 raise
         self._reserve(key, size + ROW_BYTES)
 

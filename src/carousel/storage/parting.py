@@ -10,11 +10,11 @@ from collections import deque
 from collections.abc import Callable
 from typing import Generic, TypeVar
 
+from carousel.common.threads import Threads
 from carousel.errors import CarouselError
 from carousel.protocol.base import Message
 from carousel.protocol.storage import MayUnlink
-from carousel.storage.batcher import Batcher
-from carousel.threads import Threads
+from carousel.transfer.batcher import Batcher
 
 Item = TypeVar("Item")
 

@@ -14,17 +14,18 @@ from functools import partial
 from io import FileIO
 from pathlib import Path
 
-from carousel import streams, waits
+from carousel.common import streams, waits
+from carousel.common.eventlog import EventLog
 from carousel.config import CommandsConfig, Site, StorageConfig
 from carousel.errors import BadInput, Conflict, Corrupt
-from carousel.eventlog import EventLog
 from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.storage import Copy
-from carousel.storage import disk, mounted
+from carousel.storage import mounted
 from carousel.storage.access import programs
-from carousel.storage.batcher import Done
 from carousel.storage.buffer import Buffer
 from carousel.storage.entry import Entry
+from carousel.transfer import disk
+from carousel.transfer.batcher import Done
 
 POLL_TIMEOUT_S = 300
 OTHER_SETTINGS = "this node's buffer is the site's disk: give the tape service its cluster.toml"

@@ -11,8 +11,8 @@ from aiohttp import web
 from carousel.config import Listener, Site
 from carousel.net import accept_queue, descriptors, http, renewal, security
 from carousel.net.line import Line, Tls
-from carousel.storage import wire
-from carousel.storage.pipe import Pipe
+from carousel.transfer import wire
+from carousel.transfer.pipe import Pipe
 
 FIRST_BYTE_S = 10.0
 IDLE_S = 20.0  # clients keep a connection for less

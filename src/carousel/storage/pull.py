@@ -1,7 +1,8 @@
 """A storage node fetches a copy from the tape system itself, with an HTTPS GET or from a mount.
 
 The tape service only gives the order, so no byte passes through it. A plain answer on a kept
-connection takes two errands. For anything else, one thread takes the download as far as its fsync.
+connection takes two transfers. For anything else, one thread takes the download as far as its
+fsync.
 No error names the address of a redirect, which can carry a secret.
 """
 
@@ -22,22 +23,24 @@ from urllib.parse import quote, unquote
 
 from yarl import URL
 
-from carousel import streams, waits
+from carousel.common import streams, waits
+from carousel.common.threads import Threads
 from carousel.config import CommandsConfig, Site
 from carousel.errors import CarouselError, Conflict, Corrupt, Unavailable
 from carousel.net import descriptors, open_data, steps
-from carousel.net.errands import Errands
 from carousel.net.line import RECORD_BYTES, Broken, Line, Tls, piece
+from carousel.net.transfer_pool import TransferPool
 from carousel.protocol import patterns
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage import disk, mounted, ranges, wire
+from carousel.storage import mounted
 from carousel.storage.buffer import Buffer
 from carousel.storage.entry import Arrival, copy_of
 from carousel.storage.intake import IntakeMeter
 from carousel.storage.meter import Meter
 from carousel.storage.pins import OTHER_SETTINGS, PinBuffer
 from carousel.storage.trusts import Trusts
-from carousel.threads import Threads
+from carousel.transfer import disk, ranges, wire
+from carousel.transfer.wire import SourceBroke
 
 log = logging.getLogger(__name__)
 
@@ -65,18 +68,6 @@ _UNSENDABLE = re.compile(r"[^!-~]|%(?![0-9A-Fa-f]{2})")
 _BARE_PERCENT = re.compile("%(?![0-9a-fA-F]{2})")
 
 _threads = Threads(MAX_THREADS, "pull")
-
-
-class SourceBroke(Exception):
-    """A download failed. Not a CarouselError, so that it is never put down to a storage node."""
-
-    def __init__(
-        self, detail: str, status: int = 0, admitted: bool = False, retry_after_s: float = 0
-    ) -> None:
-        super().__init__(detail)
-        self.status = status  # the source's, if it answered
-        self.admitted = admitted  # the node had begun the copy, whose id is now spent
-        self.retry_after_s = retry_after_s
 
 
 def retry_after_s(header: str | None) -> float:
@@ -183,8 +174,10 @@ class _Pull:
 
 
 class Puller:
-    def __init__(self, buffer: Buffer, meter: Meter, errands: Errands, site: Site) -> None:
-        self._buffer, self._meter, self._errands = buffer, meter, errands
+    def __init__(
+        self, buffer: Buffer, meter: Meter, transfer_pool: TransferPool, site: Site
+    ) -> None:
+        self._buffer, self._meter, self._transfer_pool = buffer, meter, transfer_pool
         self._loop = asyncio.get_running_loop()
         tapes, self._own = site.cluster.libraries.values(), site.own_paths
         self._roots = [tape.root for tape in tapes if isinstance(tape, CommandsConfig)]
@@ -296,7 +289,7 @@ class Puller:
         if not (place and (line := self._kept_line(place))):
             return False
         pull.line, space = line, memoryview(bytearray(RECORD_BYTES))
-        asked = await self._errands.run(line, steps.send(request), steps.read(space))
+        asked = await self._transfer_pool.run(line, steps.send(request), steps.read(space))
         if asked.error or pull.is_stopped:
             self._let_go(pull)
             return False
@@ -307,7 +300,9 @@ class Puller:
         pull.is_writing = True
         try:
             with self._meter.counting(line.connection):
-                await pull.arrival.pour(self._errands, line, start[head.end() :], order.adler32)
+                await pull.arrival.pour(
+                    self._transfer_pool, line, start[head.end() :], order.adler32
+                )
         except Broken:
             raise _broke_off(order) from None
         self._put_away(pull, place, True)

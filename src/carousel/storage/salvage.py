@@ -21,7 +21,7 @@ from typing import Any
 
 import msgspec
 
-from carousel import files, streams, waits
+from carousel.common import files, streams, waits
 from carousel.errors import CarouselError, NoRoom
 from carousel.protocol.base import Message
 from carousel.protocol.storage import OutputKey, OutputsFound

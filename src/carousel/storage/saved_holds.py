@@ -8,9 +8,9 @@ import contextlib
 import logging
 from pathlib import Path
 
-from carousel import files, waits
+from carousel.common import files, waits
 from carousel.protocol.storage import OutputsChecked, SaveHolds
-from carousel.storage import disk
+from carousel.transfer import disk
 
 log = logging.getLogger(__name__)
 

@@ -7,7 +7,7 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 from carousel.errors import CarouselError
 from carousel.storage.output_index import MAX_ATTEMPT, OutputIndex
 from carousel.storage.outputs import PAGE, Outputs

@@ -12,20 +12,21 @@ from aiohttp import web
 from carousel.config import Role, Site
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, Unavailable
 from carousel.net import health, http
-from carousel.net.errands import Errands
 from carousel.net.open_data import TrustedNetworks
 from carousel.net.security import Access
-from carousel.storage import probe, wire
+from carousel.net.transfer_pool import TransferPool
 from carousel.storage.buffer import Buffer
-from carousel.storage.channel import Outbox
 from carousel.storage.entry import copy_of
 from carousel.storage.meter import Meter
 from carousel.storage.open_channels import OpenChannel, OpenChannels
 from carousel.storage.outputs import Outputs
-from carousel.storage.pull import Puller, SourceBroke
+from carousel.storage.pull import Puller
 from carousel.storage.readers import Readers
 from carousel.storage.stream_server import StreamServer, if_asked_for
 from carousel.storage.vetting import MAY_ASK, Vetting
+from carousel.transfer import probe, wire
+from carousel.transfer.channel import Outbox
+from carousel.transfer.wire import SourceBroke
 
 PING_S = 60.0  # a connection for batches that answers no ping is closed
 MAX_LOOKUPS = 256  # of outputs, at once on one connection
@@ -56,12 +57,19 @@ class Server:
         self._channels = OpenChannels()
         self._meter = Meter(self._channels.active)
         self._races = http.RateLimit("races", RACES_PER_S)
-        errands = Errands()
-        self._puller = Puller(buffer, self._meter, errands, site)
+        transfer_pool = TransferPool()
+        self._puller = Puller(buffer, self._meter, transfer_pool, site)
         self._receipt = wire.Reply(incarnation=incarnation)
         trusted = TrustedNetworks(site.cluster.open_data_networks)
         self.streams = StreamServer(
-            buffer, outputs, probes, self._vetting, self._meter, errands, self._receipt, trusted
+            buffer,
+            outputs,
+            probes,
+            self._vetting,
+            self._meter,
+            transfer_pool,
+            self._receipt,
+            trusted,
         )
 
     def routes(self) -> list[web.RouteDef]:

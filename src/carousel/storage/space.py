@@ -17,7 +17,7 @@ from carousel.protocol.base import Message
 from carousel.protocol.room import DiskRoom
 from carousel.storage.buffer import Buffer
 from carousel.storage.outputs import Outputs
-from carousel.storage.wire import SMALL_BYTES
+from carousel.transfer.wire import SMALL_BYTES
 
 LEAST_FREE_BYTES = 256 << 20  # for dispatch, with the room of the staged files
 LAST_FREE_BYTES = 64 << 20  # likewise, without it

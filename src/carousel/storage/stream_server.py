@@ -1,7 +1,7 @@
 """The node's end of streams.
 
-Each request is judged on the event loop, and whatever blocks is an errand (net/errands.py). A
-connection in use has a thread that waits for its next request, until it falls idle.
+Each request is judged on the event loop, and whatever blocks is a transfer (net/transfer_pool.py).
+A connection in use has a thread that waits for its next request, until it falls idle.
 """
 
 import asyncio
@@ -17,19 +17,19 @@ from typing import Any, NoReturn, TypeVar
 
 from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
 from carousel.net import steps
-from carousel.net.errands import Errands
 from carousel.net.line import Broken
 from carousel.net.open_data import TrustedNetworks
 from carousel.net.steps import Outcome, Step
+from carousel.net.transfer_pool import TransferPool
 from carousel.net.xxh3 import Xxh3
-from carousel.storage import disk, probe, wire
 from carousel.storage.batch_streams import BatchServer
 from carousel.storage.buffer import Buffer
 from carousel.storage.meter import Meter
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
-from carousel.storage.pipe import Pipe, framed, message_in, space_for_a_frame
 from carousel.storage.vetting import MAX_ID, Vetting
+from carousel.transfer import disk, probe, wire
+from carousel.transfer.pipe import Pipe, framed, message_in, space_for_a_frame
 
 T = TypeVar("T")
 Get = wire.GetCopy | wire.GetOutput
@@ -68,13 +68,13 @@ class StreamServer:
         probes: probe.Answerer,
         vetting: Vetting,
         meter: Meter,
-        errands: Errands,
+        transfer_pool: TransferPool,
         receipt: wire.Reply,
         trusted: TrustedNetworks,
     ) -> None:
         self._trusted = trusted
         self._buffer, self._outputs, self._probes = buffer, outputs, probes
-        self._vetting, self._meter, self._errands = vetting, meter, errands
+        self._vetting, self._meter, self._transfer_pool = vetting, meter, transfer_pool
         self._batches = BatchServer(buffer, outputs)
         self._loop = asyncio.get_running_loop()
         self._receipt = steps.send(framed(receipt))
@@ -133,14 +133,14 @@ class StreamServer:
         if isinstance(request, wire.Lap):  # which is no work for the meter to count
             await self._lap(pipe, request.size)
 
-    async def _run(self, pipe: Pipe, *errand: Step) -> Outcome:
-        """Run an errand, and raise Unavailable if the connection breaks."""
-        outcome = await self._errands.run(pipe.line, *errand)
+    async def _run(self, pipe: Pipe, *transfer: Step) -> Outcome:
+        """Run a transfer, and raise Unavailable if the connection breaks."""
+        outcome = await self._transfer_pool.run(pipe.line, *transfer)
         if isinstance(outcome.error, Broken):
-            if errand[outcome.steps_done][0] in (steps.SEND, steps.SEND_FILE):
+            if transfer[outcome.steps_done][0] in (steps.SEND, steps.SEND_FILE):
                 pipe.line.shut()  # nothing may follow half a message
             raise pipe.broken(outcome.error)
-        if outcome.error and errand[outcome.steps_done][0] == steps.SEND_FILE:
+        if outcome.error and transfer[outcome.steps_done][0] == steps.SEND_FILE:
             pipe.line.shut(SHUT_WR)  # or a reply could pass for the rest of a short file
         return outcome
 

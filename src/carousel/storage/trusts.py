@@ -6,11 +6,11 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from carousel import files
+from carousel.common import files
 from carousel.errors import BadInput, NotFound
 from carousel.net.line import Tls
-from carousel.storage import wire
 from carousel.storage.access import revocation
+from carousel.transfer import wire
 
 MAX_TRUSTS = 8
 

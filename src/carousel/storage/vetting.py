@@ -8,8 +8,8 @@ from carousel.errors import BadInput, Forbidden, Unavailable, VersionMismatch
 from carousel.net import renewal, security
 from carousel.net.security import Access
 from carousel.protocol.storage import OutputKey
-from carousel.storage import wire
 from carousel.storage.readers import Readers
+from carousel.transfer import wire
 
 MAX_ID = 2**63 - 1
 

@@ -11,7 +11,7 @@ import shutil
 import struct
 from io import FileIO
 
-from carousel import files, streams
+from carousel.common import files, streams
 from carousel.storage.output_index import PAGE_BYTES, Layout
 
 HEADER = struct.Struct(">I12x8sII")  # the magic number, the salt, and two sums
@@ -21,7 +21,7 @@ STEP_FRAMES = 32
 INDEX_BYTES = 1 << 20  # more than SQLite needs for the index of any log
 
 
-def fold_if_cramped(layout: Layout) -> None:
+def fold_if_short_of_room(layout: Layout) -> None:
     """Nothing may have the database open."""
     folding = layout.wal.with_suffix(".sqlite-folding")
     if layout.wal.exists() and not folding.exists():

@@ -4,10 +4,10 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from carousel.config import AnyGatewayConfig, CommandsConfig, RestConfig, XrootdConfig
-from carousel.tape.commands import CommandsAdapter
 from carousel.tape.gateway.adapter import Adapter
 from carousel.tape.rest.adapter import RestAdapter
-from carousel.tape.xrootd import XrootdAdapter
+from carousel.tape.sites.commands import CommandsAdapter
+from carousel.tape.sites.xrootd import XrootdAdapter
 
 
 def adapter_for(config: AnyGatewayConfig, folder: Path, own: Sequence[Path] = ()) -> Adapter:
@@ -18,6 +18,6 @@ def adapter_for(config: AnyGatewayConfig, folder: Path, own: Sequence[Path] = ()
         return XrootdAdapter(config, folder)
     if isinstance(config, CommandsConfig):
         return CommandsAdapter(config, folder, own)
-    from carousel.tape.s3 import S3Adapter  # botocore is slow to import
+    from carousel.tape.sites.s3 import S3Adapter  # botocore is slow to import
 
     return S3Adapter(config, folder)

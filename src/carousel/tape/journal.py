@@ -6,7 +6,7 @@ from typing import Any
 
 import polars as pl
 
-from carousel import eventlog
+from carousel.common import eventlog
 from carousel.protocol.tape import MAIN, qualified
 from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG, SITE_LOG, log_of
 

@@ -4,13 +4,15 @@ The list is a folder on that same disk, so it outlives every node and tape servi
 the list before its recall, and leaves it after its release. So the list bounds what is online for
 the cluster, and names all that may be released. The tape service on duty keeps asking the leader
 which of the files are still needed. journal/site-buffer.md says why.
+
+No file is released while a stage that names it can still take effect. That holds for the service's
+own stages by `staging`, and for other services' by `permits`.
 """
 
 import asyncio
 import contextlib
 import hashlib
 import logging
-import math
 import os
 import re
 import time
@@ -23,12 +25,13 @@ from typing import Protocol
 
 import numpy as np
 
-from carousel import files, waits
-from carousel.backoff import Backoff
+from carousel.common import files, waits
+from carousel.common.backoff import Backoff
 from carousel.errors import Unavailable
 from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.listing import LISTED_ROW, PAGE_COPIES
 from carousel.protocol.tape import FileNeeds, Need, Obstacle, OnlineFiles, Read, ReadFailure
+from carousel.tape import permits
 from carousel.tape.gateway.adapter import News, NotDone, Refused
 
 log = logging.getLogger(__name__)
@@ -38,13 +41,20 @@ ASK_S, LEAST_ASK_S, ASK_S_PER_FILE = 1.0, 0.05, 1e-5  # the second is for when a
 RELOAD_S = 60.0  # a relieved service may have listed a file at its last moment
 PATHS_PER_CALL = (200, 16, 1)  # by failures so far, since one file may be the reason
 CALLS_AT_ONCE = 4
+QUIET_CHECKS = 8  # for another service's commands to end, before an alarm
 RELEASE_AGAIN = Backoff(1, 30)
 _NAME = re.compile(r"([0-9a-f]{32})" + r"_(-?\d{1,19})" * 5)
 _STILL_COMING = "its recall is no longer wanted, and has been neither served nor cancelled"
 
 
 class SiteCalls(Protocol):
-    """The calls of the gateway's `Adapter` that the list makes, with no request."""
+    """The calls of the gateway's `Adapter` that the list makes, with no request, and one more.
+
+    A stage or a release must run under the list's `permit`, as it was when the call began.
+    """
+
+    def staging(self) -> Collection[str]:
+        """Return the paths that a stage of this service may yet bring online."""
 
     async def ping(self) -> None: ...
 
@@ -90,17 +100,20 @@ class OnlineList:
     def __init__(
         self,
         folder: Path,
+        service: str,
         site: SiteCalls,
         send: Callable[[Message], None],
         hears_leader: Callable[[], bool],
     ) -> None:
         self._folder, self._site, self._send, self._hears_leader = folder, site, send, hears_leader
+        self._service, self._stem = service, f"{folder}.permit."
+        self.permit = self._issued = ""  # the second is newer while this service takes over
         self.on_change: Callable[[], None] = lambda: None  # of the room, or of the obstacles
         self._entries: dict[str, _Entry] = {}
         self._used_bytes = 0
         self._limit_bytes: int | None = None  # none unless this service is on duty
         self._term = 0  # rises when the leader's earlier answers lapse
-        self._loaded_at = -math.inf
+        self._reload_at = 0.0
         self._unreadable = ""
         self._unreleased: dict[_Entry, str] = {}
         self._summed: list[_Entry] = []  # whose checksums have yet to be stored
@@ -182,6 +195,14 @@ class OnlineList:
             entry.is_bad = True
         self._leave(entry)
 
+    async def is_revoked(self, permit: str) -> bool:
+        """If it is the present permit, the list admits no read until it has taken over again."""
+        if await waits.in_thread(partial(permits.is_valid, permit)):
+            return False
+        if permit == self.permit and self._limit_bytes is not None:
+            self._stand_by()
+        return True
+
     async def run(self, tasks: asyncio.TaskGroup) -> None:
         while True:
             self._was_starved = self._is_starved.is_set()
@@ -200,8 +221,8 @@ class OnlineList:
 
     async def _sweep(self, tasks: asyncio.TaskGroup) -> None:
         """Release the files that no task claims, and as many spare ones as the cap requires."""
-        term, listed = self._term, () if self._limit_bytes is None else self._entries.values()
-        asked = {entry: entry.row for entry in listed if entry.is_idle}
+        term, is_on_duty = self._term, self._limit_bytes is not None
+        asked = {it: it.row for it in self._entries.values() if is_on_duty and it.is_idle}
         rows, needs = np.array(list(asked.values()), LISTED_ROW), b""
         for first in range(0, len(rows) or 1, PAGE_COPIES):
             self._answer = asyncio.get_running_loop().create_future()
@@ -212,18 +233,21 @@ class OnlineList:
                 return self._stand_by()
             needs += answer.needs
             limit_bytes, room_bytes = answer.limit_bytes, answer.spare_bytes
-        if time.monotonic() > self._loaded_at + RELOAD_S:
+        if not is_on_duty:
+            await self._take_over()
+        elif not await self.is_revoked(self.permit) and time.monotonic() > self._reload_at:
             await self._load()
         if term != self._term:
-            self._loaded_at = -math.inf
             return None
-        self._limit_bytes, now = limit_bytes, time.monotonic()
+        self._limit_bytes, now, staging = limit_bytes, time.monotonic(), self._site.staging()
         going = defaultdict[int, list[_Entry]](list)
         for (entry, row), need in zip(asked.items(), needs, strict=True):
             if entry.row is not row or not entry.is_idle or entry.key not in self._entries:
                 continue
             if need == Need.SPARE and entry.size <= room_bytes and not entry.is_bad:
                 room_bytes -= entry.size
+            elif entry.path in staging:
+                continue
             elif (need != Need.BOOKED or entry.is_bad) and now >= entry.retry_at:
                 entry.is_leaving = True
                 going[PATHS_PER_CALL[min(entry.failures, len(PATHS_PER_CALL) - 1)]].append(entry)
@@ -266,6 +290,30 @@ class OnlineList:
             with contextlib.suppress(FileNotFoundError):
                 entry.path = os.readlink(self._folder / entry.stored)
 
+    async def _take_over(self) -> None:
+        """End all stages and releases of other services, and then read the list."""
+
+        def revoke() -> list[str]:
+            if not permits.is_valid(self._issued):
+                self._folder.parent.mkdir(exist_ok=True)
+                self._issued = permits.issue(self._stem, self._service)
+            return permits.revoke_others(self._stem, self._issued)
+
+        await self._site.ping()  # or the permit could be made in an empty mount point
+        for _ in range(QUIET_CHECKS):
+            if not (busy := await waits.in_thread(revoke)):
+                break
+            await asyncio.sleep(permits.CHECK_S)
+        else:
+            raise Refused(
+                f"a stage or release of the tape service {busy[0]} is frozen, and could still take"
+                " effect. End or resume the processes that have"
+                f" {self._stem}{busy[0]}.* open on that service's machine"
+            )
+        await self._load()
+        if self.permit != self._issued:
+            self.permit, self._unreleased = self._issued, {}
+
     async def _load(self) -> None:
         """Follow what other tape services have done to the list."""
         await self._site.ping()  # an empty mount point would pass for an empty list
@@ -288,7 +336,7 @@ class OnlineList:
                     if known.is_idle:
                         self._used_bytes += size - known.size
                         known.row, known.adler32 = (copy, file, size, edition), adler32
-        self._loaded_at = time.monotonic()
+        self._reload_at = time.monotonic() + RELOAD_S
 
     async def _store(self, entries: list[_Entry]) -> None:
         def write(changes: list[tuple[_Entry, str]]) -> None:
@@ -334,12 +382,12 @@ class OnlineList:
         self._unreleased.pop(entry, None)
 
     def _stand_by(self) -> None:
-        self._limit_bytes, self._loaded_at, self._term = None, -math.inf, self._term + 1
+        self._limit_bytes, self._term = None, self._term + 1
 
     def _explain(self, error: OSError) -> str:
         return (
             f"the list of online files, {self._folder}, cannot be used: {error.strerror}."
-            " The tape service must be able to write there"
+            " The tape service must be able to write there, and to lock files"
         )
 
 

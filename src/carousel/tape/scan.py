@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 from carousel.config import (
     FILE_NAME,
     AnyGatewayConfig,
@@ -22,8 +22,8 @@ from carousel.errors import BadInput, Unavailable
 from carousel.inputs import values
 from carousel.storage import mounted
 from carousel.tape.adapters import adapter_for
-from carousel.tape.folders import SNAPSHOTS
 from carousel.tape.gateway.adapter import Adapter, Entry, NotDone, Page, Refused, ReplyLost
+from carousel.tape.sites.folders import SNAPSHOTS
 
 FOLDERS_AT_ONCE = 8
 MOUNT_PATIENCE_S = 5  # for a library's real path; then its `root` is taken as it is written
@@ -64,7 +64,10 @@ def start_of(site: Site, url: str) -> Start:
     if found:
         return min(found, key=lambda start: len(start.folder))
     if known:
-        raise BadInput(f"{url} is in no library of {FILE_NAME}. Those are at {', '.join(known)}")
+        raise BadInput(
+            f"{url} is in no library of {FILE_NAME}, so the cluster could not read its files. "
+            f"Scan {' or '.join(known)}, or a folder inside"
+        )
     raise BadInput(
         f"{site.folder} uses the simulated library, which `carousel library ingest` fills and "
         "lists. To scan a site, put it in [tape]; for a folder, use `carousel init --archive`"

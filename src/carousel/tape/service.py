@@ -7,28 +7,28 @@ import secrets
 from functools import partial
 from pathlib import Path
 
-from carousel import files
+from carousel.common import files
+from carousel.common.eventlog import EventLog
 from carousel.config import AnyGatewayConfig, LibraryConfig, Site
 from carousel.errors import CarouselError
-from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Complaints, Directory
 from carousel.protocol.tape import TAPE, FileNeeds, Recall, TakeBack, Tally, TapeReport
-from carousel.storage.client import StorageClient
-from carousel.storage.probe import OwnDisk
-from carousel.tape import server
 from carousel.tape.adapters import adapter_for
 from carousel.tape.backend import Backend
-from carousel.tape.commands import CommandsAdapter
-from carousel.tape.courier import PULLS_PER_NODE, Courier, pulls_within_machine
+from carousel.tape.copy_sender import PULLS_PER_NODE, CopySender, pulls_within_machine
 from carousel.tape.gateway.copying import Copier
 from carousel.tape.gateway.gateway import Gateway
 from carousel.tape.gateway.record import Record
-from carousel.tape.library import Library
-from carousel.tape.library_disk import LibraryDisk
 from carousel.tape.logs import GATEWAY_LOG, LIBRARY_LOG, log_of
 from carousel.tape.online_files import FOLDER, OnlineList, SiteCalls
+from carousel.tape.simulator import server
+from carousel.tape.simulator.library import Library
+from carousel.tape.simulator.library_disk import LibraryDisk
+from carousel.tape.sites.commands import CommandsAdapter
+from carousel.transfer.client import StorageClient
+from carousel.transfer.probe import OwnDisk
 
 FLUSH_S = 1.0
 TALLY_S = 0.25
@@ -68,12 +68,12 @@ class _Service:
         nodes, long_pulls = site.cluster.storage, PULLS_PER_NODE
         if servers and nodes and all(node.on_loopback for node in nodes):
             long_pulls = pulls_within_machine(len(nodes))
-        self._courier = Courier(client, long_pulls)
+        self._copy_sender = CopySender(client, long_pulls)
         self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
         self._link.heartbeat_ticks = 1
-        self._lookout = client.lookout
-        self._lookout.patrols = True
-        self._lookout.watchers.append(self._complain)
+        self._node_health = client.node_health
+        self._node_health.patrols = True
+        self._node_health.watchers.append(self._complain)
         self._name, self._stopping = name, False
         self._run, self._mounts = secrets.randbits(48), 0
         self._told: Tally | None = None  # to the present leader
@@ -83,7 +83,7 @@ class _Service:
         events = stack.enter_context(
             contextlib.closing(EventLog(journal, log_of(self._library, log_name)))
         )
-        courier, send = self._courier, self._send
+        copy_sender, send = self._copy_sender, self._send
         self._backend: Backend
         self._online: OnlineList | None = None
         root = site.cluster.site_buffer
@@ -91,24 +91,27 @@ class _Service:
             folder = site.folder / tape.path
             on_disk = None
             if root:
-                on_disk = LibraryDisk(root, courier.deliver, partial(self._list, site))
+                on_disk = LibraryDisk(root, copy_sender.deliver, partial(self._list, site))
                 self._online = on_disk.online
-            self._backend = Library(tape, folder, events, courier, servers, send, tasks, on_disk)
+            self._backend = Library(
+                tape, folder, events, copy_sender, servers, send, tasks, on_disk
+            )
         elif isinstance(tape, AnyGatewayConfig):
             events.add("data", str(data.resolve()))
             remote = adapter_for(tape, site.folder, site.own_paths)
             stack.push_async_callback(remote.aclose)
             record = stack.enter_context(contextlib.closing(Record(data)))
             disk = stack.enter_context(contextlib.closing(OwnDisk(data, durable=True)))
-            self._lookout.probe_own_disk = disk.probe
-            copier = Copier(remote, courier, events, bool(root))
+            self._node_health.probe_own_disk = disk.probe
+            copier = Copier(remote, copy_sender, events, bool(root))
             if root and isinstance(remote, CommandsAdapter) and remote.releases:
                 self._online = remote.online = self._list(site, remote)
             self._backend = Gateway(tape, remote, record, events, copier, send, tasks, self._online)
 
     def _list(self, site: Site, calls: SiteCalls) -> OnlineList:
         folder = Path(site.cluster.site_buffer or "", FOLDER, site.cluster.id)
-        return OnlineList(folder, calls, self._link.send, lambda: self._link.hears_steadily)
+        link = self._link
+        return OnlineList(folder, self._name, calls, link.send, lambda: link.hears_steadily)
 
     async def run(self, tasks: asyncio.TaskGroup) -> None:
         works = self._link.run(), self._backend.run(), self._tell_tallies()
@@ -132,7 +135,7 @@ class _Service:
     async def _tell_tallies(self) -> None:
         while True:
             await asyncio.sleep(TALLY_S)
-            tally = Tally(self._name, self._run, self._courier.delivered_bytes, self._mounts)
+            tally = Tally(self._name, self._run, self._copy_sender.delivered_bytes, self._mounts)
             if tally != self._told and (tally.read_bytes or tally.mounts):
                 self._told = tally
                 self._link.send(tally)
@@ -141,21 +144,21 @@ class _Service:
         self._told = None
         if self._online:
             self._online.connected()
-        if self._lookout.complaints != Complaints([]):
-            self._link.send(self._lookout.complaints)
+        if self._node_health.complaints != Complaints([]):
+            self._link.send(self._node_health.complaints)
         hello = self._backend.hello()
         hello.name, hello.library = self._name, self._library
         return hello
 
     def _complain(self) -> None:
-        self._link.send(self._lookout.complaints)
-        self._courier.update(self._lookout.view())
+        self._link.send(self._node_health.complaints)
+        self._copy_sender.update(self._node_health.view())
 
     def _receive(self, message: Message) -> None:
         match message:
             case Directory():
-                self._lookout.hear(message)
-                self._courier.update(self._lookout.view())
+                self._node_health.hear(message)
+                self._copy_sender.update(self._node_health.view())
             case Recall() if not self._stopping:
                 self._backend.recall(message)
             case FileNeeds() if self._online:

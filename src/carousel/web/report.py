@@ -8,8 +8,8 @@ from string import Template
 import msgspec
 import polars as pl
 
+from carousel.common.files import write_atomic
 from carousel.errors import BadInput
-from carousel.files import write_atomic
 from carousel.protocol.status import Sample
 from carousel.web.page import asset
 

@@ -1,4 +1,4 @@
-/* Starts a command without copying its shepherd's memory.
+/* Starts a command without copying its runner's memory.
  *
  * A fork of the interpreter costs more than a short command does. `posix_spawn` and `vfork` stop
  * the parent, which has to begin tracing the child before that runs. So this child shares the

@@ -1,4 +1,4 @@
-"""Chooses the waiting attempts that one shepherd fetches, runs and stores together.
+"""Chooses the waiting attempts that one runner fetches, runs and stores together.
 
 A batch holds one slot, and runs its attempts in turn. It is a lead attempt and its followers. They
 have the same payload, and one small input each, on one storage node. journal/short-tasks.md has
@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 
 from carousel.protocol.worker import Attempt, Input, Payload
-from carousel.storage.wire import MAX_BATCH_BYTES, MAX_BATCH_FILES
+from carousel.transfer.wire import MAX_BATCH_BYTES, MAX_BATCH_FILES
 from carousel.worker.job import Job
 from carousel.worker.orders import BATCH_S
 

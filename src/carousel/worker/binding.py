@@ -1,4 +1,4 @@
-"""Keeps a very short command on its shepherd's core.
+"""Keeps a very short command on its runner's core.
 
 The two take turns a dozen times. Left alone, the kernel wakes another core for each turn, which
 has nothing in its caches. journal/small-files.md has the gain.

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from carousel.protocol.template import MOST_FOLDERS_DEEP
 from carousel.protocol.worker import Tree
-from carousel.worker.job import NoResult
+from carousel.worker.outcomes import NoResult
 
 MAX_OUTPUT_FILES = 10_000
 MAX_NAMES_BYTES = 1 << 20  # the names go into the catalog

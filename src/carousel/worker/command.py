@@ -1,4 +1,4 @@
-"""Has a shepherd do each attempt of a real campaign, and steps in where that needs the worker."""
+"""Has a runner do each attempt of a real campaign, and steps in where that needs the worker."""
 
 import asyncio
 import functools
@@ -16,31 +16,32 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from carousel.common.waits import in_thread
 from carousel.config import Site
 from carousel.errors import BadInput
 from carousel.net import renewal
 from carousel.protocol import shell
 from carousel.protocol.template import UnfitFolder
 from carousel.protocol.worker import Input, Payload, Receipt
-from carousel.storage.call import Access
-from carousel.storage.client import SMALL_BYTES, StorageClient, Stored
-from carousel.waits import in_thread
+from carousel.transfer.call import Access
+from carousel.transfer.client import SMALL_BYTES, StorageClient, Stored
 from carousel.worker import endings, hiding, orders, spares
 from carousel.worker.batching import Batching
 from carousel.worker.folder import remove_all, spare_of
 from carousel.worker.function import home_of
-from carousel.worker.job import Job, NoResult, Output
+from carousel.worker.job import Job, Output
 from carousel.worker.machine import using_scratch
 from carousel.worker.memory import Guard
-from carousel.worker.processes import Processes, Shepherd
+from carousel.worker.outcomes import NoResult
+from carousel.worker.processes import AttemptRunner, Processes
 from carousel.worker.sent import SentFiles
 from carousel.worker.staging import Staging, supply
 
 PRIVATE_FILES = ("*.token", "*.key", "*/*.key")
-# A worker that begins so many attempts in this time is busy. Its shepherds then move small files
+# A worker that begins so many attempts in this time is busy. Its runners then move small files
 # too. Otherwise the handshakes for that would cost the nodes more than the files do.
 BUSY_ATTEMPTS, BUSY_S = 64, 0.64
-DISCARD_S = 0.1  # for which a busy worker's spent folders wait for a shepherd to remove them
+DISCARD_S = 0.1  # for which a busy worker's spent folders wait for a runner to remove them
 LIGHT_BYTES = 64 << 20  # of a function's process, of which there may then be more than slots
 CALLS_PER_PROCESS = 500  # on a busy worker, before one is started only so that attempts overlap
 IDLE_FRACTION = 0.1  # of the worker's memory, for idle processes of other functions
@@ -62,7 +63,7 @@ class CommandRunner:
         cache_bytes: int,
         environment: Mapping[str, str],
         slot_cores: int = 1,
-        site: Site | None = None,  # without one, nothing is sent, and shepherds dial no node
+        site: Site | None = None,  # without one, nothing is sent, and runners dial no node
         memory_bytes: int = 0,
     ) -> None:
         if not str(scratch.resolve()).isprintable():  # say, with bytes that are not UTF-8
@@ -81,7 +82,7 @@ class CommandRunner:
         processes.setup = replace(processes.setup, environment=encoded, slot_cores=slot_cores)
         processes.setup.site_buffer = os.fsencode(site_buffer or "")
         self.guard = Guard(self.shed)
-        processes.on_gone, processes.on_growth = self._shepherd_is_gone, self.guard.look_now
+        processes.on_gone, processes.on_growth = self._runner_is_gone, self.guard.look_now
         self._token = self._give_access(site) if site else str
         self._staging = Staging(Path(root), cache_bytes)
         self._batching = Batching(self._staging.is_simple)
@@ -97,7 +98,7 @@ class CommandRunner:
         self._removals: set[asyncio.Future[None]] = set()
 
     def _give_access(self, site: Site) -> Callable[[], str]:
-        """Return what gives the present token. It also retires shepherds of an old authority."""
+        """Return what gives the present token. It also retires runners of an old authority."""
         access, token = Access.of(site, "worker"), renewal.token(site, "worker")
         path = os.fsencode(access.authority.resolve()) if access.authority else None
 
@@ -155,11 +156,11 @@ class CommandRunner:
             try:
                 made, receipts = await produce(job, folder, storage)
             except BaseException:
-                if job.shepherd:
-                    await job.shepherd.stop()
+                if job.runner:
+                    await job.runner.stop()
                 raise
             finally:
-                job.shepherd = job.on_slot = None
+                job.runner = job.on_slot = None
             stored = _stored(made, receipts) or await _store_again(
                 storage, job, folder, made, receipts, known=True
             )
@@ -201,47 +202,47 @@ class CommandRunner:
     async def _produce(
         self, job: Job, folder: str, storage: StorageClient, begin: orders.Begin | None = None
     ) -> _Produced:
-        """Return the output, and the receipts that its shepherd could get at the first try.
+        """Return the output, and the receipts that its runner could get at the first try.
 
-        With `begin`, the job has a shepherd already, which has been given that.
+        With `begin`, the job has a runner already, which has been given that.
         """
         self._began.append(time.monotonic())
         async with AsyncExitStack() as holds:
-            if not (begin and (shepherd := job.shepherd)):
+            if not (begin and (runner := job.runner)):
                 begin = orders.Begin(job.attempt, folder, [], terse=self._is_busy)
-                shepherd = await self._begin(job, begin, storage, holds)
-            if begin.followers and (produced := await self._lead(job, shepherd, begin, storage)):
+                runner = await self._begin(job, begin, storage, holds)
+            if begin.followers and (produced := await self._lead(job, runner, begin, storage)):
                 return produced
-            while not (made := await self._follow(job, shepherd, begin, storage)):
-                await shepherd.stop()
+            while not (made := await self._follow(job, runner, begin, storage)):
+                await runner.stop()
                 begin = orders.Begin(job.attempt, folder)
-                shepherd = await self._begin(job, begin, storage, holds)
-        self._note(job, shepherd, made)
+                runner = await self._begin(job, begin, storage, holds)
+        self._note(job, runner, made)
         job.free_slot()
         if job.attempt.inputs[0].size >= spares.LEAST_BYTES:
             self._spares.add(spare_of(folder))
         if not made.storing and made.output.size > SMALL_BYTES and (targets := storage.targets()):
-            shepherd.send(orders.Store(job.key, f"{folder}/out", made.output, targets))
+            runner.send(orders.Store(job.key, f"{folder}/out", made.output, targets))
             made.storing = [name for name, _ in targets]
-        return made, await self._receipts(shepherd, made.storing, storage)
+        return made, await self._receipts(runner, made.storing, storage)
 
     async def _follow(
-        self, job: Job, shepherd: Shepherd, begin: orders.Begin, storage: StorageClient
+        self, job: Job, runner: AttemptRunner, begin: orders.Begin, storage: StorageClient
     ) -> orders.Made | None:
-        """Return what the shepherd makes of the attempt, or None if it declines."""
-        while isinstance(message := await shepherd.next(), orders.Fetched | orders.Freed):
+        """Return what the runner makes of the attempt, or None if it declines."""
+        while isinstance(message := await runner.next(), orders.Fetched | orders.Freed):
             if isinstance(message, orders.Freed):
                 job.free_slot()
             elif message.paths:
                 self._staging.note_lacking(job.attempt.inputs, begin.sources or [], message)
                 await supply(job.attempt.inputs, storage, message)
-                shepherd.send(orders.Supplied())
+                runner.send(orders.Supplied())
             job.fetched = True
         return message if isinstance(message, orders.Made) else None
 
-    def _note(self, job: Job, shepherd: Shepherd, made: orders.Made) -> None:
-        job.fetched, shepherd.resident_bytes = True, made.resident_bytes
-        if shepherd.function:
+    def _note(self, job: Job, runner: AttemptRunner, made: orders.Made) -> None:
+        job.fetched, runner.resident_bytes = True, made.resident_bytes
+        if runner.function:
             light = 0 < made.resident_bytes < LIGHT_BYTES
             (self._light.add if light else self._light.discard)(job.payload.campaign)
             self._calls[job.payload.campaign] += 1
@@ -251,14 +252,14 @@ class CommandRunner:
             self._batching.note(job.payload, made.seconds, made.output.size)
 
     async def _lead(
-        self, lead: Job, shepherd: Shepherd, begin: orders.Begin, storage: StorageClient
+        self, lead: Job, runner: AttemptRunner, begin: orders.Begin, storage: StorageClient
     ) -> _Produced | None:
         """Follow a batch to its end, and settle its followers. Return None if the lead goes on."""
         folders = {attempt.attempt: folder for attempt, folder in begin.followers}
         try:
-            ran = await shepherd.next()
+            ran = await runner.next()
         except BaseException as error:
-            await shepherd.stop()
+            await runner.stop()
             for folder in folders.values():
                 self._discard(folder)
             if not isinstance(error, ChildProcessError):
@@ -266,15 +267,15 @@ class CommandRunner:
             ran = None
         if not isinstance(ran, orders.Ran):  # nothing tells which of the tasks has killed it
             self._batching.suspect(lead.followers.values())
-            raise NoResult("returned", "the shepherd of its batch was killed")
-        self._end_batch(lead, shepherd, ran, folders, storage)
+            raise NoResult("returned", "the runner of its batch was killed")
+        self._end_batch(lead, runner, ran, folders, storage)
         if ran.going_on == lead.attempt.attempt:
             return None
         receipts: list[Receipt] = []
         try:
             if ran.going_on is None:
                 lead.free_slot()
-                receipts = await self._receipts(shepherd, ran.storing, storage)
+                receipts = await self._receipts(runner, ran.storing, storage)
         finally:
             for number, job in list(lead.followers.items()):
                 made, folder = ran.made[number], folders[number]
@@ -288,16 +289,16 @@ class CommandRunner:
     def _end_batch(
         self,
         lead: Job,
-        shepherd: Shepherd,
+        runner: AttemptRunner,
         ran: orders.Ran,
         folders: dict[int, str],
         storage: StorageClient,
     ) -> None:
-        """Settle the followers that have made nothing. One of them may take over the shepherd."""
+        """Settle the followers that have made nothing. One of them may take over the runner."""
         now, jobs = time.monotonic(), {lead.attempt.attempt: lead} | lead.followers
         for number, made in ran.made.items():
             (job := jobs[number]).started, made.storing = now - made.seconds, ran.storing
-            self._note(job, shepherd, made)
+            self._note(job, runner, made)
             self._began.append(now)
         self._batching.suspect(jobs[number] for number in ran.lacking if number in jobs)
         if ran.going_on is not None:
@@ -305,7 +306,7 @@ class CommandRunner:
         for number, folder in reversed(folders.items()):
             if number == ran.going_on:
                 job = jobs[number]
-                job.started, job.fetched, job.shepherd, lead.shepherd = now, True, shepherd, None
+                job.started, job.fetched, job.runner, lead.runner = now, True, runner, None
                 produce = partial(self._resume, orders.Begin(job.attempt, folder))
                 lead.settle(job, partial(self._complete, job, folder, storage, produce))
             elif number not in ran.made:
@@ -321,42 +322,42 @@ class CommandRunner:
 
     async def _begin(
         self, job: Job, begin: orders.Begin, storage: StorageClient, holds: AsyncExitStack
-    ) -> Shepherd:
-        """Hand the attempt to a shepherd, and see to all that it is known to need."""
+    ) -> AttemptRunner:
+        """Hand the attempt to a runner, and see to all that it is known to need."""
         payload, inputs = job.payload, job.attempt.inputs
         encoded = self._encoded(payload)
         function = encoded if shell.is_function(payload.command) else b""
-        if not (shepherd := self._processes.idle_one(function)):
+        if not (runner := self._processes.idle_one(function)):
             self._calls[payload.campaign] = max(
                 self._calls[payload.campaign] - CALLS_PER_PROCESS, 0
             )
             self._processes.shed(self._idle_bytes)
-            shepherd = await self._processes.new_one(function)
-        job.shepherd, is_first, begin.token = shepherd, begin.sources is not None, self._token()
-        sent = payload.sent if not (function and shepherd.payloads) else {}
-        if shepherd.payloads.get(payload.campaign) != encoded:
-            begin.payload = shepherd.payloads[payload.campaign] = encoded
+            runner = await self._processes.new_one(function)
+        job.runner, is_first, begin.token = runner, begin.sources is not None, self._token()
+        sent = payload.sent if not (function and runner.payloads) else {}
+        if runner.payloads.get(payload.campaign) != encoded:
+            begin.payload = runner.payloads[payload.campaign] = encoded
 
         async def fetched() -> orders.Fetched:
-            if not isinstance(message := await shepherd.next(), orders.Fetched):
-                raise ChildProcessError("the command's shepherd has answered out of turn")
+            if not isinstance(message := await runner.next(), orders.Fetched):
+                raise ChildProcessError("the command's runner has answered out of turn")
             return message
 
         async def ask(sources: list[orders.Source | None] | None) -> orders.Fetched:
-            self._send(job, shepherd, replace(begin, sources=sources, waits=True), storage)
+            self._send(job, runner, replace(begin, sources=sources, waits=True), storage)
             return await fetched()
 
         async def copy(sources: list[orders.Source | None]) -> orders.Fetched:
-            shepherd.send(orders.Copy(sources))
+            runner.send(orders.Copy(sources))
             return await fetched()
 
         if begin.terse and not sent and self._staging.is_simple(inputs):
             begin.sources = [self._staging.source(inputs[0], storage, payload.in_place)]
-            if job.queue and (shepherd.resident_bytes or not function):
+            if job.queue and (runner.resident_bytes or not function):
                 job.queue.recruit(job, self._batching.followers)
                 begin.followers = [(x.attempt, next(self._folders)) for x in job.followers.values()]
-            self._send(job, shepherd, begin, storage)
-            return shepherd
+            self._send(job, runner, begin, storage)
+            return runner
         lent = []
         if is_first:
             lent = await self._staging.stage(job, begin.folder, storage, ask, copy, holds)
@@ -364,43 +365,43 @@ class CommandRunner:
             await ask(None)
         if sent and self._sent and not (target := Path(begin.folder, "sent")).exists():
             await self._sent.lay_out(sent, target)
-        shepherd.send(orders.Supplied(lent))
+        runner.send(orders.Supplied(lent))
         job.fetched = True
-        return shepherd
+        return runner
 
     def _send(
-        self, job: Job, shepherd: Shepherd, begin: orders.Begin, storage: StorageClient
+        self, job: Job, runner: AttemptRunner, begin: orders.Begin, storage: StorageClient
     ) -> None:
         if begin.terse:
             count = 2 * (1 + len(begin.followers))
             begin.discarded, self._discarded[-count:] = self._discarded[-count:], []
         if begin.sources:
             begin.spare = self._spares.take(job.attempt.inputs[0].size, spare_of(begin.folder))
-        shepherd.send(begin)
-        heard = shepherd.heard
+        runner.send(begin)
+        heard = runner.heard
         for wanted, source in zip(job.attempt.inputs, begin.sources or (), strict=False):
             if source and source.url:
-                storage.lookout.watch(wanted.node, lambda: shepherd.heard != heard)
-        job.on_slot = lambda: shepherd.send(
+                storage.node_health.watch(wanted.node, lambda: runner.heard != heard)
+        job.on_slot = lambda: runner.send(
             orders.Go(storage.targets(), job.gpus, self.guard.room, [*job.followers])
         )
         if not job.is_ahead:
             job.on_slot()
 
     async def _receipts(
-        self, shepherd: Shepherd, nodes: list[str], storage: StorageClient
+        self, runner: AttemptRunner, nodes: list[str], storage: StorageClient
     ) -> list[Receipt]:
-        """Wait while the shepherd stores on these nodes, if on any. It is then free."""
+        """Wait while the runner stores on these nodes, if on any. It is then free."""
         receipts: list[Receipt] = []
         if nodes:
-            watched = storage.storing_elsewhere(nodes, shepherd.hang_up)
+            watched = storage.storing_elsewhere(nodes, runner.hang_up)
             with watched as receipts, suppress(ChildProcessError):
-                replies = getattr(await shepherd.next(), "replies", ())
+                replies = getattr(await runner.next(), "replies", ())
                 receipts += map(Receipt, nodes, [reply.incarnation for reply in replies])
-        if len(shepherd.payloads) < MOST_PAYLOADS:
-            self._processes.put_back(shepherd)
+        if len(runner.payloads) < MOST_PAYLOADS:
+            self._processes.put_back(runner)
         else:
-            shepherd.send(orders.Leave())
+            runner.send(orders.Leave())
         return receipts
 
     def _encoded(self, payload: Payload) -> bytes:
@@ -413,12 +414,12 @@ class CommandRunner:
             last = self._payloads[payload.campaign] = payload, msgspec.msgpack.encode(payload)
         return last[1]
 
-    def _shepherd_is_gone(self, shepherd: Shepherd) -> None:
-        if shepherd.function:
-            self._discard(home_of(self._root, shepherd.pid))
+    def _runner_is_gone(self, runner: AttemptRunner) -> None:
+        if runner.function:
+            self._discard(home_of(self._root, runner.pid))
 
     def _discard(self, folder: str) -> None:
-        """A busy worker's shepherds remove folders on their way. A thread removes the rest."""
+        """A busy worker's runners remove folders on their way. A thread removes the rest."""
         self._discarded.append(folder)
         if not self._sweep:
             self._sweep = asyncio.get_running_loop().call_later(0, self._sweep_unless_busy)
@@ -446,7 +447,7 @@ def _tell_once(campaign: str, reason: str) -> None:
 
 
 def _stored(made: orders.Made, receipts: list[Receipt]) -> Stored | None:
-    """Return the output as stored, if its shepherd has got all the receipts."""
+    """Return the output as stored, if its runner has got all the receipts."""
     output, is_stored = made.output, len(receipts) == len(made.storing) > 0
     return Stored(output.size, output.sha256, output.files, receipts) if is_stored else None
 

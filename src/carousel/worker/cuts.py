@@ -3,7 +3,7 @@
 That is so for a program of 32 bits, and off x86-64. Most programs go on from where their write
 stopped. The attempt of one that does not must not commit.
 
-This file imports only the standard library, as the warden does.
+This file imports only the standard library, as the supervisor does.
 """
 
 import os
@@ -80,7 +80,7 @@ class Cuts:
 
 
 def may_wait_to_write(pid: int) -> bool:
-    """Whether it has a socket, or a pipe to write to that does not lead to its shepherd."""
+    """Whether it has a socket, or a pipe to write to that does not lead to its runner."""
     ours = proc.links(os.getpid()).values()
     others = (n for n, file in proc.links(pid).items() if file not in ours)
     kinds = ((n, stat.S_IFMT(proc.mode_of(f"/proc/{pid}/fd/{n}"))) for n in others)

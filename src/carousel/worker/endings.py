@@ -6,9 +6,9 @@ import signal
 from carousel.protocol import excuses, shell
 from carousel.protocol.worker import Attempt, Payload
 from carousel.worker import verdict
-from carousel.worker.flock import CANNOT_TRACE
-from carousel.worker.job import Ending, Handled, NoResult
 from carousel.worker.orders import Answer
+from carousel.worker.outcomes import Ending, Handled, NoResult
+from carousel.worker.process_tree import CANNOT_TRACE
 from carousel.worker.verdict import End
 
 # The command could not start for want of something on this machine, whatever the task.
@@ -21,7 +21,7 @@ PREEMPTION_NOTICE_S = 2.0
 MOST_HAND_BACKS = 10
 WHERE = dict.fromkeys(("stage", "child"), "in a pipeline")  # a child, if its pipe has broken
 WHERE |= dict.fromkeys(("job", "orphan"), "in the background")
-WHERE["expansion"] = "in Bash, which skipped a command"
+WHERE["skip"] = "in Bash, which skipped a command"
 
 
 class Suspicious(NoResult):
@@ -92,6 +92,8 @@ def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, st
 
 
 def _tell(end: End) -> str:
+    if end.role == "skip":
+        return "Bash skipped the rest of a command after an error, such as a bad substitution"
     if end.crashed:
         return f"{end.name} {'caught' if end.is_caught else 'was ended by'} {_status(end.status)}"
     before = f" before `| {end.piped_to}`" if end.piped_to else ""

@@ -11,7 +11,7 @@ from typing import Self
 
 import msgspec
 
-from carousel import files, streams
+from carousel.common import files, streams
 from carousel.errors import BadInput
 from carousel.protocol import attachments, counters, patterns, requirements
 from carousel.protocol.template import Template, Values
@@ -23,10 +23,10 @@ from carousel.protocol.worker import (
     Tree,
     log_name,
 )
-from carousel.storage.survey import Survey, survey
+from carousel.transfer.survey import Survey, survey
 from carousel.worker import fullness, spares, writeback
 from carousel.worker.collect import collect, empty_output, files_under
-from carousel.worker.job import NoResult
+from carousel.worker.outcomes import NoResult
 from carousel.worker.removal import remove_tree
 
 SCRIPT_FILE, COUNTERS_FILE = "script", "counters"

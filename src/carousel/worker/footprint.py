@@ -5,7 +5,7 @@ import os
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from carousel import pages
+from carousel.common import pages
 from carousel.worker import proc
 
 FORKED_WITHOUT_EXEC = 0x40  # among a process's flags

@@ -1,10 +1,10 @@
 """Tells whether the worker's scratch has been full while a command ran.
 
 Many programs ignore a write that fails, and exit with 0. The disk may have room again by then,
-since tasks remove their files. So whoever finds it full touches a mark, which all shepherds see.
-A shepherd looks before the disk can have filled: by the clock, or at each call once it is *tight*.
+since tasks remove their files. So whoever finds it full touches a mark, which all runners see.
+A runner looks before the disk can have filled: by the clock, or at each call once it is *tight*.
 
-This file imports only the standard library, as the warden does.
+This file imports only the standard library, as the supervisor does.
 """
 
 import contextlib

@@ -1,4 +1,4 @@
-"""A shepherd's end of the Python process that calls a campaign's `function` for task after task.
+"""A runner's end of the Python process that calls a campaign's `function` for task after task.
 
 That process is started, hidden and traced as any command is. `function_host` is its program.
 """
@@ -16,10 +16,10 @@ from carousel.protocol import excuses
 from carousel.protocol.template import Values
 from carousel.protocol.worker import SAMPLE_TASKS
 from carousel.worker import function_host, verdict
-from carousel.worker.flock import Flock, Reminder
 from carousel.worker.function_host import REPLY
-from carousel.worker.job import NoResult
 from carousel.worker.orders import GPUS, Answer, Order
+from carousel.worker.outcomes import NoResult
+from carousel.worker.process_tree import ProcessTree, Reminder
 
 # It is passed as text, since the interpreter may be one in a container.
 HOST = Path(function_host.__file__).read_text()
@@ -27,19 +27,21 @@ MARSHAL_VERSION = 2  # which every Python reads. A list then begins with `[`
 LAST_CALLS = {*range(SAMPLE_TASKS), *(4**n for n in range(16))}  # each is followed by a sample
 
 
-def home_of(scratch: str, shepherd: int) -> str:
-    """Give the folder in which a shepherd's function has its sent files, and is imported."""
-    return f"{scratch}/function-{shepherd}"
+def home_of(scratch: str, runner: int) -> str:
+    """Give the folder in which a runner's function has its sent files, and is imported."""
+    return f"{scratch}/function-{runner}"
 
 
 class Resident:
-    def __init__(self, function: str, first_folder: str, start: Callable[[Order], Flock]) -> None:
+    def __init__(
+        self, function: str, first_folder: str, start: Callable[[Order], ProcessTree]
+    ) -> None:
         self.size_bytes = 0  # the most memory that the process has had, if it lives
         self.cpu_s = 0.0  # that it has used, likewise
         self.why_ended = ""  # if the process has ended by itself after the last call
         self._function, self._start = function, start
         self._home = home_of(os.path.dirname(first_folder), os.getpid())
-        self._living: tuple[Flock, socket.socket] | None = None
+        self._living: tuple[ProcessTree, socket.socket] | None = None
         self._had_failures = False  # the process's first call
         self._calls = 0  # of such processes
         os.mkdir(self._home)
@@ -75,30 +77,30 @@ class Resident:
     def _call(self, order: Order, values: Values, remind: Reminder) -> Answer:
         if "CAROUSEL_SENT" in order.env:
             order.env["CAROUSEL_SENT"] = f"{self._home}/sent"
-        flock, line = self._living = self._living or self._bring_to_life(order)
+        tree, line = self._living = self._living or self._bring_to_life(order)
         request, reply = marshal.dumps([order.cwd, order.env, values.given], MARSHAL_VERSION), b""
-        # Sending must not block, since the process reads nothing until its shepherd tends it.
+        # Sending must not block, since the process reads nothing until its runner tends it.
         if len(request) > function_host.MESSAGE_BYTES:
             (path := Path(self._home, "task")).write_bytes(request)
             request = bytes(path)
         with suppress(ConnectionError):
             line.send(request)
-        called = flock.follow(order, remind, line.fileno())
+        called = tree.follow(order, remind, line.fileno())
         with suppress(ConnectionError, BlockingIOError):
             reply = line.recv(REPLY.size + function_host.REASON_BYTES, socket.MSG_DONTWAIT)
         if len(reply) >= REPLY.size and called:
             written_bytes, self.size_bytes, peak_bytes, self.cpu_s = REPLY.unpack_from(reply)
             self.why_ended = reply[REPLY.size :].decode(errors="replace")
-            if not self.why_ended and not order.has_gpus and flock.is_undisturbed():
-                answer = flock.answer(order, 0)
+            if not self.why_ended and not order.has_gpus and tree.is_undisturbed():
+                answer = tree.answer(order, 0)
                 answer.written_bytes = written_bytes
                 answer.peak_bytes = max(answer.peak_bytes, peak_bytes)
                 return answer
             if self.why_ended:
-                flock.add_to_log(f"carousel: the next task needs a new process: {self.why_ended}\n")
+                tree.add_to_log(f"carousel: the next task needs a new process: {self.why_ended}\n")
         line.shutdown(socket.SHUT_WR)
-        flock.follow_on(order, remind, lingers=bool(reply))
-        answer = self._end(flock, line, order)
+        tree.follow_on(order, remind, lingers=bool(reply))
+        answer = self._end(tree, line, order)
         if reply and answer.status is None and not answer.signalled:
             advice = "The function has returned, but a thread or process that it started went on"
             raise NoResult("failed", "processes left running", f"{answer.tail}\n{advice}".lstrip())
@@ -106,7 +108,7 @@ class Resident:
             raise NoResult("failed", "Python exited before the function returned", answer.tail)
         return answer
 
-    def _bring_to_life(self, order: Order) -> tuple[Flock, socket.socket]:
+    def _bring_to_life(self, order: Order) -> tuple[ProcessTree, socket.socket]:
         ours, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             theirs.set_inheritable(True)
@@ -119,7 +121,7 @@ class Resident:
             env |= {name: home for name, x in order.env.items() if x in (order.cwd, temporary)}
             return self._start(replace(order, argv=argv, cwd=self._home, env=env)), ours
 
-    def _end(self, flock: Flock, line: socket.socket, order: Order) -> Answer:
+    def _end(self, tree: ProcessTree, line: socket.socket, order: Order) -> Answer:
         self._living, self.size_bytes, self.cpu_s = None, 0, 0
         line.close()
-        return flock.end(order)
+        return tree.end(order)

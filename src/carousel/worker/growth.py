@@ -1,6 +1,6 @@
 """Keeps a command from taking more memory than the worker has found room for.
 
-Its shepherd weighs the command, the more often the less room is left, and asks for more once half
+Its runner weighs the command, the more often the less room is left, and asks for more once half
 is used. Without an answer the command waits. So a slow worker costs time, and never the pilot.
 """
 
@@ -9,10 +9,10 @@ import signal
 import time
 from collections.abc import Callable
 
-from carousel.units import size
+from carousel.common.units import size
 from carousel.worker import footprint, halting, orders, reaping
-from carousel.worker.job import NoResult
-from carousel.worker.tether import Tether
+from carousel.worker.outcomes import NoResult
+from carousel.worker.worker_socket import WorkerSocket
 
 FASTEST_BYTES_PER_S = 1e10  # at which a command is taken to fill memory
 LEAST_GAP_S = 0.002
@@ -25,13 +25,13 @@ class Growth:
     """Follows one command's `processes`. Nobody may tend them while they `must_wait`."""
 
     def __init__(
-        self, tether: Tether, processes: Callable[[], list[int]], order: orders.Order
+        self, worker_socket: WorkerSocket, processes: Callable[[], list[int]], order: orders.Order
     ) -> None:
-        self._tether, self._processes, self._order = tether, processes, order
+        self._worker_socket, self._processes, self._order = worker_socket, processes, order
         self._stopping: set[int] = set()  # halted threads whose stop has yet to be checked
         self._sizes: dict[int, int] = {}  # by process, at the last look
         self._looked_at, self._rest_s = time.monotonic(), LEAST_GAP_S
-        self._accept(tether.room)
+        self._accept(worker_socket.room)
 
     @property
     def must_wait(self) -> bool:
@@ -39,10 +39,10 @@ class Growth:
 
     def check(self, now: float) -> float:
         """Weigh the command if that is due, and return when it next will be."""
-        if self._tether.room is not self._room:
+        if self._worker_socket.room is not self._room:
             if self.must_wait:
-                signal.raise_signal(signal.SIGCHLD)  # so that the shepherd tends the halted
-            self._accept(self._tether.room)
+                signal.raise_signal(signal.SIGCHLD)  # so that the runner tends the halted
+            self._accept(self._worker_socket.room)
         if now >= self._due_at():
             began_s = time.thread_time()
             self._look()
@@ -81,7 +81,7 @@ class Growth:
                     self._halted.setdefault(pid, sizes[pid])
         if 2 * self._grown_bytes > self._room.own_bytes and not self._has_asked:
             self._has_asked = True
-            self._tether.send(orders.Grown())
+            self._worker_socket.send(orders.Grown())
         # Only a KILL interrupts one long system call, such as the `read` of a whole file.
         unchecked_bytes = sum(sizes.get(pid, then) - then for pid, then in self._halted.items())
         if 0 < self._room.spare_bytes < unchecked_bytes:

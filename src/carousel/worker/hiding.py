@@ -1,6 +1,6 @@
 """Keeps the cluster's secrets from commands: under mounts, or else by Landlock's rules.
 
-This file imports only the standard library, as the warden does.
+This file imports only the standard library, as the supervisor does.
 """
 
 import contextlib

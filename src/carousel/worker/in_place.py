@@ -1,7 +1,7 @@
 """Lets a command read files where they lie: in the buffer, or in the worker's cache.
 
 Only a campaign with `in_place = true` does. Such an input is first a symbolic link. For the time of
-the command, a read-only mount covers the link (see read_only.py). The shepherd also mounts the
+the command, a read-only mount covers the link (see read_only.py). The runner also mounts the
 whole buffer read-only in its own namespace, which no command can undo.
 
 The node may delete a copy at any time, and empties it so that the cap holds. A cached file can be
@@ -15,14 +15,14 @@ import time
 from collections.abc import Sequence
 from io import FileIO
 
-from carousel import streams
+from carousel.common import streams
 from carousel.net import native
 from carousel.protocol.worker import Input
-from carousel.storage.wire import Reply
+from carousel.transfer.wire import Reply
 from carousel.worker import hiding
-from carousel.worker.heritage import Heritage
-from carousel.worker.job import NoResult
+from carousel.worker.inherited_state import InheritedState
 from carousel.worker.orders import Source
+from carousel.worker.outcomes import NoResult
 from carousel.worker.read_only import ReadOnlyMounts
 
 UNUSED_S = 2.0  # after which a mount goes, since it keeps a stopped node's disk in use
@@ -35,8 +35,8 @@ Stamp = tuple[int, ...]  # a file's size, inode and times, and whether an HSM ma
 
 
 class InPlace:
-    def __init__(self, heritage: Heritage, may_mount: bool, site_buffer: str = "") -> None:
-        self._heritage, self._may_mount = heritage, may_mount
+    def __init__(self, inherited: InheritedState, may_mount: bool, site_buffer: str = "") -> None:
+        self._inherited, self._may_mount = inherited, may_mount
         self._site_buffer = site_buffer
         self._lock = threading.Lock()  # inputs are linked on several threads
         self._staged: dict[str, Stamp] = {}  # the present attempt's copies, by their own path
@@ -74,12 +74,12 @@ class InPlace:
     def share_mounts(self) -> None:
         """Let later mounts reach a container that starts after this call, and outlives its task."""
         if self._may_mount and not self._shares_mounts:
-            with self._heritage.mounting():
+            with self._inherited.mounting():
                 hiding.share_mounts()
             self._shares_mounts = True
 
     def show(self, folder: str, inputs: list[Input], paths: Sequence[str]) -> bool:
-        """Mount over the inputs that are links, also if another shepherd has made the links.
+        """Mount over the inputs that are links, also if another runner has made the links.
 
         Return whether a buffer has been made read-only since the last call. A container that is
         running may still be able to write there.
@@ -97,7 +97,7 @@ class InPlace:
         if links:
             self._mounts = ReadOnlyMounts(folder)
             try:
-                with self._heritage.mounting():
+                with self._inherited.mounting():
                     self._mounts.add(links)
             except OSError:
                 self._check_unchanged()  # a copy that has gone is no fault of this worker's
@@ -112,18 +112,18 @@ class InPlace:
         mounts, self._mounts = self._mounts, None
         self._check_unchanged()
         if mounts:
-            with self._heritage.mounting():
+            with self._inherited.mounting():
                 mounts.remove()
 
     def drop_unused_mounts(self, reads_in_place: bool) -> None:
-        """Have the shepherd replaced if it has one. Unmounting would not do: the disk below stays
+        """Have the runner replaced if it has one. Unmounting would not do: the disk below stays
         mounted here, if the machine has unmounted it meanwhile.
         """
         patience_s = UNUSED_BY_READER_S if reads_in_place else UNUSED_S
         for folder, used_at in self._buffers.items():
             is_used = folder in map(os.path.dirname, self._staged)
             if not is_used and time.monotonic() > used_at + patience_s:
-                self._heritage.spoil()
+                self._inherited.spoil()
 
     def _take_over(self, copy: str, size_bytes: int) -> None:
         try:
@@ -143,7 +143,7 @@ class InPlace:
                 raise NoResult("worker", "a cached input changed on the worker's disk", path)
 
     def _is_sound(self, path: str, file: FileIO, adler32: int | None) -> bool:
-        """Compare the file's sum, unless this shepherd has done so lately and it is unchanged."""
+        """Compare the file's sum, unless this runner has done so lately and it is unchanged."""
         key, began = (path, _stamp(file), adler32), time.monotonic()
         if began < self._trusted_until.get(key, 0):
             return True
@@ -168,7 +168,7 @@ class InPlace:
         with self._lock:
             folder, is_writable = os.path.dirname(copy), not hiding.is_read_only(copy)
             if is_writable:
-                with self._heritage.mounting():
+                with self._inherited.mounting():
                     hiding.freeze(folder, folder)
             if is_writable or folder in self._buffers:
                 self._buffers[folder] = time.monotonic()

@@ -3,10 +3,11 @@
 import os
 from collections.abc import Awaitable, Callable, Sequence
 
+from carousel.common.waits import together
 from carousel.errors import CarouselError
-from carousel.storage.members import WrongMember
-from carousel.waits import together
-from carousel.worker.job import Job, NoResult
+from carousel.transfer.members import WrongMember
+from carousel.worker.job import Job
+from carousel.worker.outcomes import NoResult
 
 PARALLEL_FETCHES = 16
 

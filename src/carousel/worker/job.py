@@ -2,37 +2,18 @@
 
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Literal, Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from carousel.protocol.storage import OutputKey
-from carousel.protocol.worker import Attempt, Exceeded, Input, Payload, Receipt
+from carousel.protocol.worker import Attempt, Input, Payload, Receipt
+from carousel.worker.outcomes import Handled, Measures, NoResult
 
-if TYPE_CHECKING:  # shepherds use this module, and have no need of those
-    from carousel.storage.client import StorageClient, Stored
-    from carousel.worker.processes import Shepherd
+if TYPE_CHECKING:  # runners use this module, and have no need of those
+    from carousel.transfer.client import StorageClient, Stored
+    from carousel.worker.processes import AttemptRunner
 
 # Long enough for a storage node to restart. After it the leader finds the task another copy.
 INPUT_PATIENCE_S = 5.0
-
-Ending = Literal["failed", "cancelled", "input", "worker", "returned"]
-Handled = tuple[dict[str, int] | None, bool, str]  # a Result's fields from `handled` on
-Measures = tuple[int | None, int | None, str, str]  # a Result's fields from `cpu_ms` to `tree`
-
-
-class NoResult(Exception):
-    """An attempt has ended without an output. The fields are those of `Ended`."""
-
-    def __init__(
-        self,
-        outcome: Ending,
-        cause: str = "",
-        log_tail: str = "",
-        exit_code: int | None = None,
-        exceeded: Exceeded = "",
-    ) -> None:
-        super().__init__(outcome, cause)
-        self.outcome, self.cause, self.log_tail = outcome, cause, log_tail
-        self.exit_code, self.exceeded = exit_code, exceeded
 
 
 @dataclass(slots=True)
@@ -44,10 +25,8 @@ class Job:
     fetched: bool = False  # it has all its inputs
     is_ahead: bool = False  # it has begun, and must wait for `on_slot` to be called
     on_slot: Callable[[], object] | None = None
-    free_slot: Callable[[], object] = lambda: (
-        None
-    )  # for its runner to call, if only storing is left
-    shepherd: "Shepherd | None" = None
+    free_slot: Callable[[], object] = lambda: None  # called once only storing is left
+    runner: "AttemptRunner | None" = None
     gpus: tuple[str, ...] = ()  # its own devices, from when it has a slot
     queue: "Queue | None" = None  # the worker's, if the attempt may lead a batch
     followers: "dict[int, Job]" = field(default_factory=dict)  # of its batch, until they settle
@@ -56,7 +35,7 @@ class Job:
     @property
     def root(self) -> int | None:
         """The process under which its command runs, while it may."""
-        return self.shepherd.pid if self.shepherd and self.shepherd.has_command else None
+        return self.runner.pid if self.runner and self.runner.has_command else None
 
     @property
     def key(self) -> OutputKey:
@@ -78,22 +57,24 @@ class Output:
     handled: Handled = (None, False, "")
 
 
-Rest = Callable[[], Awaitable[Output]]  # what is left to do of an attempt, as `Runner.run` does it
+Rest = Callable[
+    [], Awaitable[Output]
+]  # what is left to do of an attempt, as `Executor.run` does it
 
 
 class Queue(Protocol):
-    """What a runner of batches asks of the worker."""
+    """What an executor of batches asks of the worker."""
 
     def recruit(self, lead: Job, choose: Callable[[Job, Iterable[Job], int], list[Job]]) -> None:
         """Give `lead` the followers that `choose` picks from the waiting, up to a given number."""
 
     def settle(self, lead: Job, follower: Job, outcome: Output | Rest | NoResult | None) -> None:
         """Take a follower out of its batch. With no outcome, it has not started, and waits again.
-        If it has a shepherd, it takes the lead's slot.
+        If it has a runner, it takes the lead's slot.
         """
 
 
-class Runner(Protocol):
+class Executor(Protocol):
     async def run(self, job: Job, storage: "StorageClient") -> Output:
         """Fetch, compute and store. Raises NoResult. If cancelled, leaves nothing running."""
 

@@ -1,28 +1,15 @@
-"""What a command has printed, in its shepherd's memory. It imports only the standard library."""
-
-import re
+"""What a command has printed, in its runner's memory. It imports only the standard library."""
 
 FIRST_BYTES, LAST_BYTES = 1 << 20, 3 << 20  # of a log that is kept
 UNKEPT_BYTES = 1 << 16
-LINE_BYTES = 1 << 10
-_ERROR_TOKEN = b'(error token is "'
-# Under `source` or `eval`, even `bash -e` then skips a command. `((`, `[[` and `let` have a status.
-# The expression may have several lines, but the match never runs on into the next message.
-_BAD_ARITHMETIC = re.compile(
-    rb"(?s): line \d+: (?!(?:\(\(|\[\[|let): )(?:(?!: line \d+: ).){0,900}\(error token is "
-)
 
 
 class Log:
     def __init__(self, keep: bool) -> None:
         self._most_first, self._most_last = (FIRST_BYTES, LAST_BYTES) if keep else (0, UNKEPT_BYTES)
         self._first, self._last, self._cut_bytes = bytearray(), bytearray(), 0
-        self._recent, self.has_bad_arithmetic = b"", False
 
     def add(self, data: bytes) -> None:
-        if _ERROR_TOKEN in (recent := self._recent + data):
-            self.has_bad_arithmetic |= bool(_BAD_ARITHMETIC.search(recent))
-        self._recent = recent[-LINE_BYTES:]
         room = self._most_first - len(self._first)
         self._first += data[:room]
         self._last += data[room:]

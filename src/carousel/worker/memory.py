@@ -13,19 +13,20 @@ from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
-from carousel.units import size
+from carousel.common.units import size
 from carousel.worker import footprint, machine, proc, reaping
 from carousel.worker.growth import CROWDED_OUT, FASTEST_BYTES_PER_S, LEAST_GAP_S
-from carousel.worker.job import Job, NoResult
+from carousel.worker.job import Job
 from carousel.worker.orders import Room
+from carousel.worker.outcomes import NoResult
 
 LEAST_ROOM_BYTES = 10**7
 # What a command can take after a look that found room for it: the rest of its last room, a new one,
-# and what its shepherd sees only afterwards.
+# and what its runner sees only afterwards.
 RESERVE_BYTES = 2 * LEAST_ROOM_BYTES + int(FASTEST_BYTES_PER_S * LEAST_GAP_S)
 LEAST_RESERVE, MOST_RESERVE = 0.05, 0.25  # of the limit, for all commands together
 TELLING_FRACTION = 0.01  # of the limit: once memory is full, such an excess is enough
-BUSY_GAP_S, MOST_GAP_S = 0.01, 2.0  # between two looks that no shepherd has asked for
+BUSY_GAP_S, MOST_GAP_S = 0.01, 2.0  # between two looks that no runner has asked for
 REST_FACTOR = 20  # and at least so many times the CPU that the last one took
 FREEING_S = 1.0  # for which the worker waits for a stopped command's memory
 
@@ -74,8 +75,8 @@ class Guard:
                 continue
             self.room = _room(full_bytes - used_bytes, limit_bytes - used_bytes, slots)
             for job in jobs():
-                if job.shepherd:
-                    job.shepherd.send(self.room)
+                if job.runner:
+                    job.runner.send(self.room)
             rest_s = REST_FACTOR * (time.thread_time() - began_s)
             gap_s = max((full_bytes - used_bytes) / FASTEST_BYTES_PER_S, rest_s, BUSY_GAP_S)
             with contextlib.suppress(TimeoutError):
@@ -129,7 +130,7 @@ def greediest(running: dict[int, Job], use: Use, limit_bytes: int) -> tuple[Job,
     used_bytes, name = use.by_root[root], job.payload.name
     if not declared[root] and used_bytes <= full_bytes / len(running) and any(declared.values()):
         return job, NoResult("returned", CROWDED_OUT)
-    if job.shepherd and job.shepherd.resident_bytes and not job.attempt.number:
+    if job.runner and job.runner.resident_bytes and not job.attempt.number:
         return job, NoResult("returned", "out of memory, in a process that had run other tasks")
     wish = f"has a `memory` of {size(declared[root])}" if declared[root] else "declares no `memory`"
     advice = (

@@ -21,13 +21,14 @@ from typing import Any
 from msgspec.structs import astuple, replace
 
 from carousel import release
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
+from carousel.common.eventlog import EventLog
+from carousel.common.threads import is_shortage
 from carousel.config import Site
 from carousel.errors import CarouselError, TooLarge
-from carousel.eventlog import EventLog
 from carousel.net.link import LeaderLink
 from carousel.net.security import Credential
-from carousel.protocol import folders
+from carousel.protocol import folders, members
 from carousel.protocol.base import Message
 from carousel.protocol.storage import Directory, OutputKey
 from carousel.protocol.worker import (
@@ -35,7 +36,6 @@ from carousel.protocol.worker import (
     Assign,
     Attempt,
     Cancel,
-    Cramped,
     Ended,
     Held,
     LogTail,
@@ -43,15 +43,16 @@ from carousel.protocol.worker import (
     Report,
     Resources,
     Result,
+    ShortOfRoom,
     Verdicts,
     WorkerHello,
     report_gap_s,
 )
-from carousel.storage.client import StorageClient
-from carousel.storage.patience import Patience
-from carousel.threads import is_shortage
-from carousel.worker.job import Job, NoResult, Output, Rest, Runner
+from carousel.transfer.client import StorageClient
+from carousel.transfer.patience import Patience
+from carousel.worker.job import Executor, Job, Output, Rest
 from carousel.worker.offers import Offers
+from carousel.worker.outcomes import NoResult
 from carousel.worker.sharing import Key, worth_sharing
 
 # Past this many results without a verdict, nothing more starts, so that scratch stays bounded.
@@ -105,7 +106,7 @@ class Worker:
         self,
         site: Site,
         offer: Offer,
-        runner: Runner,
+        runner: Executor,
         storage: StorageClient,
         events: EventLog,
         overlaps: Callable[[Job], bool] = lambda _: False,
@@ -137,7 +138,7 @@ class Worker:
         self._patience = Patience()
         self._silent: set[str] = set()  # storage nodes
         self._untold: list[Ended] = []  # ended while there was no leader
-        self._told_cramped: dict[int, int | None] = {}  # by attempt: the last word on it
+        self._told_short_of_room: dict[int, int | None] = {}  # by attempt: the last word on it
         self._used = (0, 0, 0)  # as in Resources
         self._free_gpus = offer.gpus
         self._report: Report | None = None
@@ -154,14 +155,14 @@ class Worker:
     async def run(self) -> None:
         """Until cancelled. Then whatever still runs is lost, with no word to the leader."""
         link = self._spawn(self._link.run())
-        self._storage.on_cramped.append(self._cramped)
-        self._storage.lookout.watchers.append(self._complain)
+        self._storage.on_short_of_room.append(self._short_of_room)
+        self._storage.node_health.watchers.append(self._complain)
         try:
             await self._bug
         finally:
             self._closed = True
-            self._storage.on_cramped.remove(self._cramped)
-            self._storage.lookout.watchers.remove(self._complain)
+            self._storage.on_short_of_room.remove(self._short_of_room)
+            self._storage.node_health.watchers.remove(self._complain)
             link.cancel()
             for attempt in self._running.keys() - self._ahead.keys():
                 self._events.add("end", time.time(), attempt, "lost")
@@ -232,9 +233,11 @@ class Worker:
         for kept in self._kept.values():
             if not kept.storing:
                 self._offers.add(_result(kept))
-        cramped = [Cramped(*told) for told in self._told_cramped.items() if self._stores(told[0])]
-        self._link.send(Report([], self._offers.take(), untold, self.draining, cramped))
-        if (complaints := self._storage.lookout.complaints).nodes or complaints.own_disk:
+        short_of_room = [
+            ShortOfRoom(*told) for told in self._told_short_of_room.items() if self._stores(told[0])
+        ]
+        self._link.send(Report([], self._offers.take(), untold, self.draining, short_of_room))
+        if (complaints := self._storage.node_health.complaints).nodes or complaints.own_disk:
             self._link.send(complaints)
         offer = self.offer
         left_s = None if offer.deadline is None else offer.deadline - now
@@ -267,17 +270,17 @@ class Worker:
             case Payload():
                 self._payloads[message.campaign, message.revision] = message
             case Directory():
-                self._storage.lookout.hear(message)
+                self._storage.node_health.hear(message)
                 self._avoid_silent_nodes()
         self._fill()
 
     def _complain(self) -> None:
-        self._link.send(self._storage.lookout.complaints)
+        self._link.send(self._storage.node_health.complaints)
         self._avoid_silent_nodes()
         self._fill()
 
     def _avoid_silent_nodes(self) -> None:
-        self._storage.update(directory := self._storage.lookout.view())
+        self._storage.update(directory := self._storage.node_health.view())
         self._silent = {node.name for node in directory.nodes if node.silent}
         self._leave()
 
@@ -303,8 +306,8 @@ class Worker:
 
     async def _show_log(self, attempt: int) -> None:
         running = self._running.get(attempt)
-        shepherd = running.job.shepherd if running and attempt in self._in_slots else None
-        text = await shepherd.log_end() if shepherd else None
+        runner = running.job.runner if running and attempt in self._in_slots else None
+        text = await runner.log_end() if runner else None
         self._next_report().logs.append(LogTail(attempt, text))
 
     def _accept(self, attempt: Attempt) -> None:
@@ -324,6 +327,8 @@ class Worker:
             self._end(attempt, 0, NoResult("returned", "the leader sent no command"))
         elif why := folders.why_outdated(attempt):
             self._end(attempt, 0, NoResult("failed", "the folder has changed", why))
+        elif why := members.why_outdated(attempt):
+            self._end(attempt, 0, NoResult("failed", "the bundle has changed", why))
         elif self._silent and (away := self._out_of_reach(attempt)):
             self._end(attempt, 0, NoResult("returned", f"storage node {min(away)} is out of reach"))
         elif not _within(payload.resources, self.offer.resources):
@@ -449,7 +454,7 @@ class Worker:
         self._freed_at.append(time.monotonic())
         if isinstance(outcome, Output):
             return self._conclude(follower, outcome)
-        if follower.shepherd:
+        if follower.runner:
             self._in_slots.discard(lead.attempt.attempt)
             self._take_slot(follower)
         self._take(follower.payload.resources, 1)
@@ -627,11 +632,13 @@ class Worker:
             self._end(kept.job.attempt, kept.seconds, why)
             self._fill()
 
-    def _cramped(self, key: OutputKey, size: int | None) -> None:
-        number, told = key.attempt, self._told_cramped
+    def _short_of_room(self, key: OutputKey, size: int | None) -> None:
+        number, told = key.attempt, self._told_short_of_room
         if size != told.get(number) and self._stores(number):
-            self._told_cramped = {n: told[n] for n in told if self._stores(n)} | {number: size}
-            self._next_report().cramped.append(Cramped(number, size))
+            self._told_short_of_room = {n: told[n] for n in told if self._stores(n)} | {
+                number: size
+            }
+            self._next_report().short_of_room.append(ShortOfRoom(number, size))
 
     def _stores(self, number: int) -> bool:
         """Whether the attempt may be storing its output."""

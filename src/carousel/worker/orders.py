@@ -1,11 +1,11 @@
-"""What a worker and its shepherds say to each other, each message after its length.
+"""What a worker and its runners say to each other, each message after its length.
 
-For an attempt the worker sends `Begin`, and `Go` with its slot. The shepherd answers `Fetched`,
+For an attempt the worker sends `Begin`, and `Go` with its slot. The runner answers `Fetched`,
 `Freed`, `Made` and `Put`, or `Outcome` at any point. A `terse` one leaves out the first two if they
 come quickly, since the worker's one loop pays for each message.
 
 A `Begin` with followers is a batch. It is answered by `Ran`, and then by `Put`. As soon as the
-shepherd has anything to say about one of the attempts, the batch ends: `Ran` goes first, and all
+runner has anything to say about one of the attempts, the batch ends: `Ran` goes first, and all
 that follows is about that attempt.
 """
 
@@ -16,9 +16,9 @@ import msgspec
 
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Attempt
-from carousel.storage.survey import Survey
-from carousel.storage.wire import Reply
-from carousel.worker.job import Handled, Measures
+from carousel.transfer.survey import Survey
+from carousel.transfer.wire import Reply
+from carousel.worker.outcomes import Handled, Measures
 from carousel.worker.verdict import End
 
 LINGER_S = 10.0
@@ -34,7 +34,7 @@ class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
 
 
 class Setup(_Message):
-    """The first message to a shepherd."""
+    """The first message to a runner."""
 
     label: str
     environment: dict[bytes, bytes] = {}
@@ -79,7 +79,7 @@ class Answer(msgspec.Struct):
     is_first: bool = True  # no function was called in its process before
     cut_short: str = ""  # a process of whose write tracing or a suspension may have lost a part
     given_up: bool = False  # it was stopped before its time, since it could not commit
-    left: list[str] = []  # the processes that the shepherd had to kill
+    left: list[str] = []  # the processes that the runner had to kill
     removed_in: list[str] = []  # the folders in which it removed files
     written_bytes: int = 0  # of the pages that its processes dirtied on any disk
     peak_bytes: int = 0  # of memory
@@ -87,7 +87,7 @@ class Answer(msgspec.Struct):
 
 
 class Source(msgspec.Struct, array_like=True, gc=False):
-    """Where a shepherd gets an input: from a storage node, or as a copy of a file here."""
+    """Where a runner gets an input: from a storage node, or as a copy of a file here."""
 
     url: str = ""
     path: str = ""
@@ -100,7 +100,7 @@ class Begin(_Message):
 
     attempt: Attempt
     folder: str
-    sources: list[Source | None] | None = None  # None: another shepherd has done all that
+    sources: list[Source | None] | None = None  # None: another runner has done all that
     payload: bytes = b""  # encoded, unless it is the last that was sent for this campaign
     token: str = ""
     spare: str = ""  # a folder with a spent input, for the first to be written over
@@ -163,7 +163,7 @@ class Fetched(_Message):
 
 
 class Declined(_Message):
-    """The shepherd is no longer as good as new, and has not started the command."""
+    """The runner is no longer as good as new, and has not started the command."""
 
 
 class LogEnd(_Message):
@@ -206,13 +206,13 @@ class Outcome(_Message):
     pickled: bytes
 
 
-ToShepherd = Setup | Order | Begin | Copy | Supplied | Go | Room | Store | ShowLog | Leave
+ToRunner = Setup | Order | Begin | Copy | Supplied | Go | Room | Store | ShowLog | Leave
 ToWorker = Born | Fetched | Declined | LogEnd | Grown | Freed | Made | Ran | Put | Outcome
 
 _encode = msgspec.msgpack.Encoder().encode
 
 
-def framed(message: ToShepherd | ToWorker) -> bytes:
+def framed(message: ToRunner | ToWorker) -> bytes:
     return LENGTH.pack(len(data := _encode(message))) + data
 
 

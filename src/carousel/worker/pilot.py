@@ -11,15 +11,15 @@ from pathlib import Path
 
 import msgspec
 
+from carousel.common.eventlog import EventLog
+from carousel.common.waits import first
 from carousel.config import Site
 from carousel.errors import BadInput, NotFound
-from carousel.eventlog import EventLog
 from carousel.net import http, security
 from carousel.net.search import Search
 from carousel.protocol.operation import CAPACITY_PATH, Capacity
-from carousel.storage.client import StorageClient
-from carousel.storage.probe import OwnDisk
-from carousel.waits import first
+from carousel.transfer.client import StorageClient
+from carousel.transfer.probe import OwnDisk
 from carousel.worker import machine
 from carousel.worker.command import CommandRunner, payload_environment
 from carousel.worker.node import Offer, Worker
@@ -83,7 +83,7 @@ async def run(site: Site, settings: Settings) -> None:
         storage = StorageClient(site, "worker")
         stack.push_async_callback(storage.close)
         scratch = stack.enter_context(contextlib.closing(OwnDisk(settings.scratch)))
-        storage.lookout.probe_own_disk = scratch.probe
+        storage.node_health.probe_own_disk = scratch.probe
         events = EventLog(settings.journal, f"worker-{offer.pool}")
         stack.callback(events.close)
         worker = Worker(site, offer, runner, storage, events, runner.overlaps)

@@ -25,8 +25,8 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from carousel import streams
-from carousel.waits import in_thread
+from carousel.common import streams
+from carousel.common.waits import in_thread
 from carousel.worker.orders import Source
 
 IDLE_S = 10.0  # after which a copy that no task has taken is removed

@@ -3,7 +3,7 @@
 A process is *closed* if its user may not read its program, or if it has asked not to be dumped.
 Only root can then see its memory, descriptors and system call. Others get PermissionError.
 
-This file imports only the standard library, as the warden does.
+This file imports only the standard library, as the supervisor does.
 """
 
 import contextlib

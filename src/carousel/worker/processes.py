@@ -1,4 +1,4 @@
-"""The worker's end of the warden and of its shepherds."""
+"""The worker's end of the supervisor and of its runners."""
 
 import asyncio
 import contextlib
@@ -17,33 +17,40 @@ from typing import cast
 
 from msgspec.structs import replace
 
+from carousel.common.waits import finish
 from carousel.errors import BadInput
-from carousel.waits import finish
 from carousel.worker import orders, shortcut, strays
-from carousel.worker.flock import UNTRACEABLE
 from carousel.worker.orders import Answer, Order, Setup
+from carousel.worker.process_tree import UNTRACEABLE
 from carousel.worker.removal import remove_tree
 from carousel.worker.spawning import CANNOT_HIDE
 
 log = logging.getLogger(__name__)
 
-IDLE_S = 10.0  # a shepherd whose attempt has succeeded waits about this long for another
+IDLE_S = 10.0  # a runner whose attempt has succeeded waits about this long for another
 RESIDENT_FACTOR = 6  # and so many times as long, if it has a function's process
-STUCK_S = 0.5  # a killed shepherd that takes longer to end is in a flush, which nothing interrupts
+STUCK_S = 0.5  # a killed runner that takes longer to end is in a flush, which nothing interrupts
 CLOSE_S = 5.0
 LEAVE_S = 2.0  # in which a dismissed function's process should give up its memory
 ASK_AGAIN_S, MOST_QUESTIONS = 1.0, 5  # about a log, whose command may not have started yet
 # Paths are passed as text, so both sides must encode them alike.
-WARDEN = (sys.executable, "-X", f"utf8={sys.flags.utf8_mode}", "-P", "-m", "carousel.worker.warden")
+SUPERVISOR = (
+    sys.executable,
+    "-X",
+    f"utf8={sys.flags.utf8_mode}",
+    "-P",
+    "-m",
+    "carousel.worker.supervisor",
+)
 PROBE = Order(["/bin/true"], "/", {}, None, None, None)
 
 
-class Shepherd(asyncio.Protocol):
+class AttemptRunner(asyncio.Protocol):
     def __init__(
         self,
         setup: Setup,
         function: bytes,
-        on_gone: Callable[["Shepherd"], None],
+        on_gone: Callable[["AttemptRunner"], None],
         on_growth: Callable[[], None],
     ) -> None:
         self.setup = setup
@@ -86,15 +93,15 @@ class Shepherd(asyncio.Protocol):
         self._stir(has_command=False)
         self._on_gone(self)
 
-    def send(self, message: orders.ToShepherd) -> None:
+    def send(self, message: orders.ToRunner) -> None:
         if not (self.is_gone or self._transport.is_closing()):
             self._transport.write(orders.framed(message))
 
     async def next(self) -> orders.ToWorker:
-        """Raises what the shepherd has raised, or ChildProcessError if it is killed."""
+        """Raises what the runner has raised, or ChildProcessError if it is killed."""
         while not self._inbox:
             if self._gone.done():
-                raise ChildProcessError("the command's shepherd was killed")
+                raise ChildProcessError("the command's runner was killed")
             self._news = self._loop.create_future()
             await self._news
         message = self._inbox.popleft()
@@ -105,7 +112,7 @@ class Shepherd(asyncio.Protocol):
         return message
 
     def hang_up(self) -> None:
-        """Have the warden kill it, with all its processes."""
+        """Have the supervisor kill it, with all its processes."""
         if not (self.is_gone or self._transport.is_closing()):
             with contextlib.suppress(OSError):
                 self._transport.write_eof()
@@ -144,18 +151,18 @@ class Shepherd(asyncio.Protocol):
 class Processes:
     """`scratch` is removed when the worker is gone, however it goes.
 
-    The warden imports `modules`, so that no shepherd has to.
+    The supervisor imports `modules`, so that no runner has to.
     """
 
     def __init__(self, scratch: Path, cluster_id: str, modules: Sequence[str] = ()) -> None:
-        self.setup = Setup(strays.label(cluster_id))  # a shepherd with an earlier one is not used
-        self.on_gone: Callable[[Shepherd], None] = lambda _: None
+        self.setup = Setup(strays.label(cluster_id))  # a runner with an earlier one is not used
+        self.on_gone: Callable[[AttemptRunner], None] = lambda _: None
         self.on_growth: Callable[[], None] = lambda: None
         self._arguments = [str(scratch), *modules]
-        self._idle: dict[bytes, list[Shepherd]] = {}  # by `function`, the longest idle first
-        self._leaving: dict[Shepherd, float] = {}  # with a function's process, and since when
+        self._idle: dict[bytes, list[AttemptRunner]] = {}  # by `function`, the longest idle first
+        self._leaving: dict[AttemptRunner, float] = {}  # with a function's process, and since when
         self._review: asyncio.TimerHandle | None = None
-        self._start_warden()
+        self._start_supervisor()
 
     async def check_tracing(self) -> None:
         """Use `ptrace` on later commands only if this machine allows it."""
@@ -191,47 +198,49 @@ class Processes:
         return answer.tail if answer.errno == CANNOT_HIDE else ""
 
     async def run(self, order: Order) -> Answer:
-        """Run a command that is no attempt's. Raises OSError if the warden or the shepherd dies."""
+        """Run a command that is no attempt's. Raises OSError if the supervisor or the runner
+        dies.
+        """
         while True:
-            shepherd, answer = self.idle_one() or await self.new_one(), None
+            runner, answer = self.idle_one() or await self.new_one(), None
             try:
-                shepherd.send(order)
-                if isinstance(message := await shepherd.next(), orders.Outcome):
+                runner.send(order)
+                if isinstance(message := await runner.next(), orders.Outcome):
                     answer = cast(Answer, pickle.loads(message.pickled))
                     return answer
             finally:
                 if answer and answer.status == 0 and answer.errno is None:
-                    self.put_back(shepherd)
+                    self.put_back(runner)
                 else:
-                    await shepherd.stop()
+                    await runner.stop()
 
     def has_idle(self, function: bytes) -> bool:
         return bool(self._idle.get(function))
 
-    def idle_one(self, function: bytes = b"") -> Shepherd | None:
+    def idle_one(self, function: bytes = b"") -> AttemptRunner | None:
         idle = self._idle.get(function)
         while idle:
-            if (shepherd := idle.pop()).setup is self.setup and not shepherd.is_gone:
-                return shepherd
-            shepherd.send(orders.Leave())
+            if (runner := idle.pop()).setup is self.setup and not runner.is_gone:
+                return runner
+            runner.send(orders.Leave())
         return None
 
-    async def new_one(self, function: bytes = b"") -> Shepherd:
-        if self._warden.poll() is not None or self._control.fileno() < 0:
+    async def new_one(self, function: bytes = b"") -> AttemptRunner:
+        if self._supervisor.poll() is not None or self._control.fileno() < 0:
             self._let_go()
-            self._start_warden()
+            self._start_supervisor()
         ours, theirs = socket.socketpair()
         with theirs, contextlib.ExitStack() as on_failure:
             on_failure.enter_context(ours)
             socket.send_fds(self._control, [b"."], [theirs.fileno()])
             on_failure.pop_all()
-        shepherd = Shepherd(self.setup, function, self.on_gone, self.on_growth)
-        await asyncio.get_running_loop().create_unix_connection(lambda: shepherd, sock=ours)
-        return shepherd
+        runner = AttemptRunner(self.setup, function, self.on_gone, self.on_growth)
+        await asyncio.get_running_loop().create_unix_connection(lambda: runner, sock=ours)
+        return runner
 
-    def put_back(self, shepherd: Shepherd) -> None:
-        shepherd.idle_since = time.monotonic()
-        self._idle.setdefault(shepherd.function, []).append(shepherd)
+    def put_back(self, runner: AttemptRunner) -> None:
+        runner.idle_since = time.monotonic()
+        self._idle.setdefault(runner.function, []).append(runner)
         if not self._review:
             self._review = asyncio.get_running_loop().call_later(IDLE_S, self._dismiss_stale)
 
@@ -242,9 +251,9 @@ class Processes:
         """
         idle = [x for alike in self._idle.values() for x in alike if x.resident_bytes]
         surplus = set()
-        for shepherd in sorted(idle, key=lambda shepherd: -shepherd.idle_since):
-            if (keep_bytes := keep_bytes - shepherd.resident_bytes) < 0:
-                surplus.add(shepherd)
+        for runner in sorted(idle, key=lambda runner: -runner.idle_since):
+            if (keep_bytes := keep_bytes - runner.resident_bytes) < 0:
+                surplus.add(runner)
         self._dismiss(surplus.__contains__)
         now, leaving = time.monotonic(), self._leaving
         self._leaving = {x: at for x, at in leaving.items() if not x.is_gone and now < at + LEAVE_S}
@@ -253,17 +262,17 @@ class Processes:
     async def close(self) -> None:
         self._let_go()
         with contextlib.suppress(subprocess.TimeoutExpired):  # it outlasts any flush by itself
-            if await asyncio.to_thread(self._warden.wait, CLOSE_S):  # it was killed
+            if await asyncio.to_thread(self._supervisor.wait, CLOSE_S):  # it was killed
                 shortcut.remove(self._arguments[0])
                 await asyncio.to_thread(remove_tree, self._arguments[0])
 
-    def _start_warden(self) -> None:
+    def _start_supervisor(self) -> None:
         strays.sweep(self.setup.label)
         self._control, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             # Its own session, so that it survives a kill of the worker's process group.
-            self._warden = subprocess.Popen(
-                [*WARDEN, *self._arguments],
+            self._supervisor = subprocess.Popen(
+                [*SUPERVISOR, *self._arguments],
                 stdin=theirs.fileno(),
                 stdout=subprocess.DEVNULL,
                 start_new_session=True,
@@ -271,7 +280,7 @@ class Processes:
         asyncio.get_running_loop().add_reader(self._control, self._let_go)  # it has been killed
 
     def _let_go(self) -> None:
-        """No shepherd of this warden is used again."""
+        """No runner of this supervisor is used again."""
         if self._control.fileno() >= 0:
             asyncio.get_running_loop().remove_reader(self._control)
         self._control.close()
@@ -286,13 +295,13 @@ class Processes:
         if self._idle:
             self._review = asyncio.get_running_loop().call_later(IDLE_S / 2, self._dismiss_stale)
 
-    def _dismiss(self, is_surplus: Callable[[Shepherd], bool]) -> None:
+    def _dismiss(self, is_surplus: Callable[[AttemptRunner], bool]) -> None:
         before, self._idle = self._idle, {}
         for function, alike in before.items():
-            for shepherd in alike:
-                if is_surplus(shepherd):
-                    shepherd.send(orders.Leave())
-                    if shepherd.resident_bytes:
-                        self._leaving[shepherd] = time.monotonic()
+            for runner in alike:
+                if is_surplus(runner):
+                    runner.send(orders.Leave())
+                    if runner.resident_bytes:
+                        self._leaving[runner] = time.monotonic()
                 else:
-                    self._idle.setdefault(function, []).append(shepherd)
+                    self._idle.setdefault(function, []).append(runner)

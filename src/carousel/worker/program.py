@@ -1,4 +1,4 @@
-"""A campaign's payload as a shepherd keeps it, with all that its attempts have in common."""
+"""A campaign's payload as a runner keeps it, with all that its attempts have in common."""
 
 import errno
 import os

@@ -1,11 +1,11 @@
 """Requests to Linux about a traced thread. Most raise OSError unless that is stopped.
 
-This file imports only the standard library, as the warden does.
+This file imports only the standard library, as the supervisor does.
 """
 
 import ctypes
 
-CONT, SETREGS, SYSCALL = 7, 13, 24
+POKETEXT, CONT, SETREGS, SYSCALL = 4, 7, 13, 24
 GETEVENTMSG, GETSIGINFO, SEIZE, INTERRUPT, LISTEN = 0x4201, 0x4202, 0x4206, 0x4207, 0x4208
 GETSIGMASK, SETSIGMASK, GET_SYSCALL_INFO = 0x420A, 0x420B, 0x420E
 GETREGSET, GENERAL_REGISTERS = 0x4204, 1
@@ -36,6 +36,11 @@ def ask(request: int, thread: int, size_bytes: int) -> bytes:
 
 def tell(request: int, thread: int, data: bytes) -> None:
     _check(_libc.ptrace(request, thread, len(data), data))
+
+
+def write_word(thread: int, address: int, word: bytes) -> None:
+    """Change the thread's memory, even its own copy of its program."""
+    _check(_libc.ptrace(POKETEXT, thread, address, int.from_bytes(word, "little")))
 
 
 def registers(thread: int) -> bytes:

@@ -1,6 +1,6 @@
 """Shows a command files that it shares with others as regular files that it cannot change.
 
-Each is a read-only bind mount at the input's path, in the shepherd's own mount namespace. What lies
+Each is a read-only bind mount at the input's path, in the runner's own mount namespace. What lies
 under a mount is never an empty file: a process outside the namespace, such as Docker's daemon, sees
 the symbolic link that the input was before. journal/read-only-inputs.md says why.
 """
@@ -13,7 +13,7 @@ from pathlib import Path
 from carousel.worker import hiding
 from carousel.worker.removal import remove_tree
 
-ALIAS = "read-only"  # in the worker's scratch: where a shepherd mounts that same folder again
+ALIAS = "read-only"  # in the worker's scratch: where a runner mounts that same folder again
 VIEW = "view"  # in an attempt's folder: what is mounted over the linked inputs' folders
 
 

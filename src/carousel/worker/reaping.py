@@ -1,4 +1,4 @@
-"""What the warden and the shepherds do as subreapers, to which all orphans below them fall."""
+"""What the supervisor and the runners do as subreapers, to which all orphans below them fall."""
 
 import contextlib
 import ctypes

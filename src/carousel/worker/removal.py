@@ -1,4 +1,4 @@
-"""Removes what a command has left. It imports only the standard library, as the warden does."""
+"""Removes what a command has left. It imports only the standard library, as the supervisor does."""
 
 import contextlib
 import errno

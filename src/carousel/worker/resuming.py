@@ -6,7 +6,7 @@ the rest. So the thread is set to make the call again for what is left, and is t
 A signal that the program handles cuts its call short as ever, unless a suspension has brought it.
 
 This needs the machine's registers, and knows those of x86-64. See journal/resuming-cut-calls.md.
-This file imports only the standard library, as the warden does.
+This file imports only the standard library, as the supervisor does.
 """
 
 import contextlib

@@ -10,7 +10,7 @@ A child is a job if it still runs when its shell forks again or starts a program
 ignore INT and QUIT, and read /dev/null. The second counts only where the shell itself ignores both.
 
 Each call is for a process that is stopped, and may raise OSError if that has been killed.
-This file imports only the standard library, as the warden does.
+This file imports only the standard library, as the supervisor does.
 """
 
 import os
@@ -18,7 +18,8 @@ import stat
 from collections.abc import Callable
 from signal import SIGCHLD, SIGINT, SIGQUIT
 
-from carousel.worker import last_job, proc
+from carousel.worker import proc, shell_memory
+from carousel.worker.shell_memory import LAST_JOB, Breakpoint
 from carousel.worker.verdict import End, Role
 
 USERS_DESCRIPTORS = 9  # scripts name those up to this one
@@ -35,7 +36,7 @@ class Process:
         # Those that ran at its birth. It stays their descendant if it loses its parent.
         self.ancestors: list[Process] = [*parent.ancestors, parent] if parent else []
         self.ancestors = [each for each in self.ancestors if each.runs]
-        self._log: str = parent._log if parent else ""  # the pipe that the shepherd reads
+        self._log: str = parent._log if parent else ""  # the pipe that the runner reads
         self.is_piped: bool = bool(parent and parent.is_piped)  # it may write to another pipe
         self.program: str = parent.program if parent else ""
         self.reader: Process | None = None  # the next stage, which helps to find this one
@@ -50,6 +51,7 @@ class Process:
         self._reads_null = False  # it has replaced its input with /dev/null
         self._has_marks = False  # of a job
         self._last_job_at: int | None = parent._last_job_at if parent else None  # once looked up
+        self.breakpoint: Breakpoint | None = parent.breakpoint if parent else None
         self._doubted_id = 0  # it has failed, and its shell, which knows it so, is yet to be asked
 
     def born(self, status: proc.Status | None) -> None:
@@ -81,7 +83,8 @@ class Process:
         if (child := self._last_child) and (child.runs or (child._doubted_id and child._has_marks)):
             child.becomes("job")
         self._may_become_job, self._last_child, self._last_job_at = False, None, None
-        is_first = not self.program and not self.parent  # the shepherd hands on no whole pipe
+        self.breakpoint = None
+        is_first = not self.program and not self.parent  # the runner hands on no whole pipe
         self.program = proc.program_of(self.pid)
         self._is_shell = bool(proc.SHELL.fullmatch(self.program))
         if self._is_shell and not is_first:  # Make hands a whole pipe to all that it starts
@@ -91,6 +94,12 @@ class Process:
             self._log = proc.link(self.pid, 2)
         elif not self.is_piped:
             self.is_piped = self._prints_to_pipe()
+
+    def insert_breakpoint(self) -> None:
+        """Have the process stop before it skips a command, if the process is Bash."""
+        self.breakpoint = self.breakpoint or Breakpoint.find(self.pid, self.program)
+        if self.breakpoint:
+            self.breakpoint.insert(self.pid)
 
     def replaces_input(self, source: int | None) -> None:
         """It is about to take a descriptor for its input, or to close that and open another."""
@@ -155,14 +164,14 @@ class Process:
 
     def _shows_last_job(self) -> bool:
         if self._last_job_at is None:
-            self._last_job_at = last_job.address(self.pid, self.program)
+            self._last_job_at = shell_memory.address_of(LAST_JOB, self.pid, self.program)
         return bool(self._last_job_at)
 
     def _has_last_job(self, failed: "Process") -> bool:
         """Whether `$!` names that process, in this shell or in this new copy of one."""
         if not (failed._doubted_id and self._last_job_at):
             return False
-        return last_job.read(self.pid, self._last_job_at) == failed._doubted_id
+        return shell_memory.read_int(self.pid, self._last_job_at) == failed._doubted_id
 
 
 def _is_deaf(status: proc.Status) -> bool:

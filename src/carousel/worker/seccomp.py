@@ -1,6 +1,6 @@
-"""Filters that show a shepherd some of its command's system calls. They forbid nothing.
+"""Filters that show a runner some of its command's system calls. They forbid nothing.
 
-This file imports only the standard library, as the warden does.
+This file imports only the standard library, as the supervisor does.
 """
 
 import ctypes
@@ -38,18 +38,19 @@ class Calls(NamedTuple):
     unlinkat: int
     statx: int
     exit_group: int
+    getppid: int
     pidfd_send_signal: int = 424
 
 
 CALLS = {
     "x86_64": Calls(
-        0xC000_003E, 317, 62, 128, 289, 0, 3, 252, 129, 200, 234, 33, 292, 87, 263, 332, 231
+        0xC000_003E, 317, 62, 128, 289, 0, 3, 252, 129, 200, 234, 33, 292, 87, 263, 332, 231, 110
     ),
     "aarch64": Calls(
-        0xC000_00B7, 277, 129, 137, 74, 63, 57, 31, 138, 130, 131, -1, 24, -1, 35, 291, 94
+        0xC000_00B7, 277, 129, 137, 74, 63, 57, 31, 138, 130, 131, -1, 24, -1, 35, 291, 94, 173
     ),
     "ppc64le": Calls(
-        0xC000_0015, 358, 37, 176, 313, 3, 6, 274, 177, 208, 250, 63, 316, 10, 292, 383, 234
+        0xC000_0015, 358, 37, 176, 313, 3, 6, 274, 177, 208, 250, 63, 316, 10, 292, 383, 234, 64
     ),
 }.get(os.uname().machine, Calls(*[-1] * len(Calls._fields)))
 

@@ -12,7 +12,8 @@ from pathlib import Path
 
 import aiohttp
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
+from carousel.common.waits import in_thread
 from carousel.config import Site
 from carousel.errors import CarouselError, Corrupt, TooFast
 from carousel.net import http
@@ -20,10 +21,9 @@ from carousel.protocol import attachments
 from carousel.protocol.commands import Sent
 from carousel.protocol.sizes import MAX_SENT_BYTES
 from carousel.protocol.worker import Input
-from carousel.waits import in_thread
 from carousel.worker.cache import Cache
 from carousel.worker.folder import unpack_if_sound
-from carousel.worker.job import NoResult
+from carousel.worker.outcomes import NoResult
 
 CACHE_BYTES = 5 * MAX_SENT_BYTES
 PAUSES = Backoff(0.2, 60)  # long, so that the pilots that wait cost few handshakes

@@ -1,4 +1,4 @@
-"""Makes a command's process, which waits until its shepherd has begun to trace it."""
+"""Makes a command's process, which waits until its runner has begun to trace it."""
 
 import contextlib
 import errno
@@ -26,12 +26,12 @@ Failure = tuple[int, str]  # an errno, and a line for the log
 
 
 class Child:
-    """The shepherd's inheritable descriptors and working folder become the command's."""
+    """The runner's inheritable descriptors and working folder become the command's."""
 
     def __init__(self, order: Order, setup: Setup, log: int) -> None:
         self._order, self._errors = order, -1
         self._gate, self._opener = os.pipe()
-        # While it shares the shepherd's memory, it must open no file such as /proc/self/mem.
+        # While it shares the runner's memory, it must open no file such as /proc/self/mem.
         if NATIVE and not setup.landlock and (order.reads_input or not order.stdin):
             with contextlib.suppress(ValueError):  # a fork names what is wrong with the words
                 self.pid = self._clone(bool(setup.hidden), log)

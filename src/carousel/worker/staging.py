@@ -1,4 +1,4 @@
-"""Gets an attempt its inputs: it tells the shepherd where each is, and fetches what that lacks."""
+"""Gets an attempt its inputs: it tells the runner where each is, and fetches what that lacks."""
 
 import asyncio
 import itertools
@@ -11,11 +11,11 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from carousel.common.waits import in_thread
 from carousel.errors import CarouselError
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 from carousel.protocol.worker import Input
-from carousel.storage.client import SMALL_BYTES, StorageClient
-from carousel.waits import in_thread
+from carousel.transfer.client import SMALL_BYTES, StorageClient
 from carousel.worker import fullness, writeback
 from carousel.worker.cache import Cache
 from carousel.worker.folder import handed_back
@@ -37,7 +37,7 @@ class Staging:
     def __init__(self, scratch: Path, cache_bytes: int) -> None:
         self.cache = Cache[Source](cache_bytes, lambda old: Path(old.path).unlink(missing_ok=True))
         self.copies = PrivateCopies(scratch, lambda: cache_bytes - self.cache.size_bytes)
-        self.makes_mounts = False  # whether this worker's shepherds can
+        self.makes_mounts = False  # whether this worker's runners can
         self._names = (scratch / f"cached-{n}" for n in itertools.count())
         self._fetches = SharedFetches()
         self._out_of_sight_until: dict[str, float] = {}  # by storage node
@@ -60,7 +60,7 @@ class Staging:
                 self._out_of_sight_until[node] = time.monotonic() + OUT_OF_SIGHT_S
 
     def is_simple(self, inputs: list[Input]) -> bool:
-        """Whether a busy worker's shepherd may fetch these with no regard to other attempts."""
+        """Whether a busy worker's runner may fetch these with no regard to other attempts."""
         wanted = inputs[0]
         plain = len(inputs) == 1 and not (wanted.shared or wanted.part or wanted.member)
         return plain and wanted.size < WORTH_SHARING_BYTES and not self.cache.has(wanted)
@@ -76,7 +76,7 @@ class Staging:
     ) -> list[int]:
         """Return once the inputs are in the attempt's folder, and no other attempt copies them.
 
-        Return the places of the private copies that the shepherd is to hand back. Close
+        Return the places of the private copies that the runner is to hand back. Close
         `attempt_holds` once it has done so. Large cached files stay in the cache until then.
         """
         inputs = job.attempt.inputs
@@ -137,7 +137,7 @@ class Staging:
     async def _lend(
         self, cached: dict[int, Source], paths: list[str], copy: Ask
     ) -> dict[int, PrivateCopy]:
-        """Put private copies at these places, and return the sound ones. The shepherd makes new
+        """Put private copies at these places, and return the sound ones. The runner makes new
         copies, since the worker's threads would wait for its one interpreter lock.
         """
         copies = {n: x for n in cached if (x := await self.copies.reuse(cached[n], paths[n]))}
@@ -178,11 +178,11 @@ class Staging:
 
 async def _slot(job: Job) -> None:
     """Return once the attempt has a slot."""
-    if job.is_ahead and (tell_shepherd := job.on_slot):
+    if job.is_ahead and (tell_runner := job.on_slot):
         has_slot = asyncio.Event()
 
         def on_slot() -> None:
-            tell_shepherd()
+            tell_runner()
             has_slot.set()
 
         job.on_slot = on_slot
@@ -190,7 +190,7 @@ async def _slot(job: Job) -> None:
 
 
 async def supply(inputs: list[Input], storage: StorageClient, fetched: Fetched) -> None:
-    """Fetch what a shepherd lacks, and note the sums in `fetched`. Raises NoResult."""
+    """Fetch what a runner lacks, and note the sums in `fetched`. Raises NoResult."""
 
     async def fetch(place: int) -> None:
         path = Path(fetched.paths[place])

@@ -1,6 +1,6 @@
-"""Ends what payloads left running when their shepherds and the warden were all killed at once.
+"""Ends what payloads left running when their runners and the supervisor were all killed at once.
 
-A shepherd names the mounts that hide the secrets after itself. Only its descendants have those
+A runner names the mounts that hide the secrets after itself. Only its descendants have those
 mounts, and they keep them whatever they do to their session, name or environment.
 """
 
@@ -21,7 +21,7 @@ MAX_ROUNDS = 20  # for a tree that forks as it is killed, or a process stuck in 
 
 
 def label(cluster_id: str) -> str:
-    """A shepherd adds its process id, which means something only in this PID namespace."""
+    """A runner adds its process id, which means something only in this PID namespace."""
     return f"carousel-{cluster_id.encode().hex()}-{os.stat('/proc/self/ns/pid').st_ino}-"
 
 
@@ -45,8 +45,8 @@ def _kill_if_stray(pid: str, mount: re.Pattern[bytes]) -> bool:
             if os.fstat(process).st_uid != os.geteuid():
                 return False
             with open(os.open("mountinfo", os.O_RDONLY, dir_fd=process), "rb") as mounts:
-                shepherd = mount.search(mounts.read())
-            if shepherd and _has_ended(int(shepherd[1])):
+                runner = mount.search(mounts.read())
+            if runner and _has_ended(int(runner[1])):
                 # Some builds of Python, such as conda-forge's, have no function for this.
                 return not _libc.syscall(CALLS.pidfd_send_signal, process, signal.SIGKILL, None, 0)
         finally:

@@ -1,16 +1,17 @@
 """Records how each of a command's processes ends, and every signal that reaches one from outside.
 
 The command's exit status does not tell: a shell reports only the last stage of a pipeline, and a
-program may exit with 0 on TERM. So a shepherd traces its command. The kernel stops a traced process
+program may exit with 0 on TERM. So a runner traces its command. The kernel stops a traced process
 when it forks, execs or gets a signal, and otherwise lets it run at full speed.
 
 A signal says who sent it, except KILL, one that is left pending, and one that `sigwait` takes
-without asking. A seccomp filter therefore shows the shepherd the signals that the command itself
+without asking. A seccomp filter therefore shows the runner the signals that the command itself
 sends, and any other is the machine's. It also shows each `sigwait` and `signalfd`, which take a
 signal without a stop; each change of standard input, for `roles`; and each removal of a file,
-which can then no longer be asked whether its disk has lost any of it.
+which can then no longer be asked whether its disk has lost any of it. Bash calls `getppid` once it
+is loaded, and gets its `Breakpoint` then.
 
-This file imports only the standard library, as the warden does.
+This file imports only the standard library, as the supervisor does.
 """
 
 import contextlib
@@ -49,7 +50,8 @@ from signal import (
 from carousel.worker import cuts, proc, ptrace, resuming, seccomp
 from carousel.worker.roles import Process
 from carousel.worker.seccomp import ALLOW, CALLS, TRACE
-from carousel.worker.verdict import End, Stopper
+from carousel.worker.shell_memory import SKIPS_COMMAND
+from carousel.worker.verdict import SKIPPED_COMMAND, End, Stopper
 
 MARK_RETURNS, RETURNED = 1, SIGTRAP | 0x80  # an option, and the stops that it marks
 EVENT_FORK, EVENT_VFORK, EVENT_CLONE, EVENT_SECCOMP, EVENT_STOP = 1, 2, 3, 7, 128
@@ -81,6 +83,7 @@ FILTER = seccomp.program(
     *((call, (None, 0), TRACE) for call in (CALLS.dup2, CALLS.dup3)),
     (CALLS.close, (0,), TRACE),
     (CALLS.exit_group, (), TRACE),
+    (CALLS.getppid, (), TRACE),
     (CALLS.unlink, (), TRACE),
     (CALLS.unlinkat, (None, None, 0), TRACE),
     (CALLS.sigtimedwait, (), TRACE),
@@ -152,6 +155,7 @@ class Tracer:
         # Threads that may read a signal from a signalfd. They stop at every system call.
         self._stepped: set[int] = set()
         self._asked: set[int] = set()  # shells that do so until their `$!` can be trusted
+        self._jumping: set[int] = set()  # shells that lack their breakpoint until their next stop
         self._calls: dict[int, list[int]] = {}  # by thread: one that may return with a signal
         self._put_off: dict[int, list[int]] = {}  # by thread: one whose path cannot be read yet
         self._resumer, self._cuts = resuming.Resumer(), cuts.Cuts()
@@ -168,6 +172,9 @@ class Tracer:
             self._early.add(thread)
         # It may be killed at any moment, and its end is then reported in its turn.
         with contextlib.suppress(OSError):
+            if thread in self._jumping:
+                self._jumping.discard(thread)
+                self._process(thread).insert_breakpoint()
             if event in (0, EVENT_STOP):
                 self._look_at_call(thread, is_disturbed=number != RETURNED)
             else:
@@ -185,6 +192,8 @@ class Tracer:
                 waits = call[0] == CALLS.sigtimedwait or thread in self._put_off
             elif number == RETURNED:
                 self._at_call(thread)
+            elif status == SIGTRAP and self._is_at_breakpoint(thread):
+                number, waits = 0, True
             elif not event:
                 self._takes(thread, *_sent(ptrace.ask(ptrace.GETSIGINFO, thread, SIGINFO_BYTES)))
         steps = waits or self.stops_at_each_call or thread in self._stepped or thread in self._asked
@@ -201,7 +210,7 @@ class Tracer:
         self.stops_at_each_call = is_wanted
 
     def was_held_up(self, since: float) -> None:
-        """The shepherd has been suspended. Unless the command got a STOP, that was a freeze."""
+        """The runner has been suspended. Unless the command got a STOP, that was a freeze."""
         if self._resumed_at >= since:
             return
         for pid, process in self._processes.items():
@@ -232,7 +241,7 @@ class Tracer:
         return thread in self._exiting
 
     def orphaned(self, pid: int) -> None:
-        """Note that a process which has ended has fallen to the shepherd."""
+        """Note that a process which has ended has fallen to the runner."""
         if process := self._processes.get(pid):
             process.becomes("orphan")
 
@@ -259,6 +268,17 @@ class Tracer:
             self._resumer.stopped(thread, resuming.REGISTERS.unpack(registers))
         elif is_disturbed:
             self._cuts.stopped(thread, registers)
+
+    def _is_at_breakpoint(self, thread: int) -> bool:
+        shell = self._processes.get(thread)
+        if not (shell and shell.breakpoint):
+            return False
+        if (reason := shell.breakpoint.remove_if_hit(thread)) is None:
+            return False
+        self._jumping.add(thread)
+        if reason == SKIPS_COMMAND:
+            self._report(SKIPPED_COMMAND, shell)
+        return True
 
     def _is_suspended(self, thread: int, number: int, sender: int) -> None:
         """A thread that a signal wakes returns with no stop if another takes it first."""
@@ -308,6 +328,7 @@ class Tracer:
         self._live.discard(thread)
         self._exiting.discard(thread)
         self._asked.discard(thread)
+        self._jumping.discard(thread)
         self._stepped.discard(thread)
         self._resumer.forget(thread)
         self._busy_until.pop(thread, None)
@@ -381,6 +402,9 @@ class Tracer:
         elif call == CALLS.exit_group:  # which removes its files that have no name
             self._before_removal()
             self._exiting.add(thread)
+        elif call == CALLS.getppid:
+            if process := self._processes.get(thread):
+                process.insert_breakpoint()
         elif call == CALLS.unlink:
             self._removes(thread, proc.AT_FDCWD, first)
         elif call == CALLS.unlinkat:

@@ -1,4 +1,4 @@
-"""A shepherd's own transfers. Each is tried once: after any trouble the worker's client takes over,
+"""A runner's own transfers. Each is tried once: after any trouble the worker's client takes over,
 which knows the state of the nodes, and how long to wait for them.
 """
 
@@ -13,10 +13,11 @@ from carousel.errors import CarouselError, Unavailable
 from carousel.net.line import Tls
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Input
-from carousel.storage import batch_streams, members, ranges, wire
-from carousel.storage.call import KEEP_S, Call
-from carousel.storage.pipe import Pipe
-from carousel.storage.survey import Survey
+from carousel.storage import batch_streams
+from carousel.transfer import members, ranges, wire
+from carousel.transfer.call import KEEP_S, Call
+from carousel.transfer.pipe import Pipe
+from carousel.transfer.survey import Survey
 from carousel.worker import footprint
 from carousel.worker.orders import Target
 

@@ -1,6 +1,6 @@
 """Which ends of a command's processes fail its attempt. The rule is pure, and sees only statuses.
 
-This file imports only the standard library, as the warden does.
+This file imports only the standard library, as the supervisor does.
 """
 
 from collections import Counter
@@ -11,7 +11,7 @@ from typing import Literal, NamedTuple
 # Who learns a process's status. A `child` hands it to its parent, which decides what it means. A
 # shell drops that of a `stage` (before a `|`, or a `<(...)`) and that of a `job` (`&` or `>(...)`).
 # Nobody has waited for an `orphan`.
-Role = Literal["child", "stage", "job", "orphan", "expansion"]
+Role = Literal["child", "stage", "job", "orphan", "skip"]
 # Which of the command's own processes told it to end. `itself` is for a signal to its whole group,
 # and for one from a process that it has started.
 Stopper = Literal["", "another", "itself"]
@@ -47,7 +47,7 @@ class End(NamedTuple):
         return self.role == "child" and (self.status > 0 or bool(self.stopped_by))
 
 
-BAD_ARITHMETIC = End("arithmetic", 1, "expansion")  # no process, but `may_fail` can name it
+SKIPPED_COMMAND = End("skipped", 1, "skip")  # no process, but `may_fail` can name it
 
 
 def failures(ends: Iterable[End], may_fail: Container[tuple[str, int]]) -> list[End]:

@@ -8,8 +8,9 @@ import pytest
 from carousel.core.buffer import mirrors
 from carousel.protocol.commands import ChangeNode, Limit
 from carousel.protocol.room import Mirrors, MirrorsHeld, PromoteMirror
-from carousel.protocol.tape import Read
+from carousel.protocol.tape import Need, Read
 from tests.support.node_faults import bring_back, holder
+from tests.support.online_files import ask
 from tests.support.scheduler import FILE_BYTES, Site, tidy
 
 
@@ -155,3 +156,13 @@ def test_no_read_is_ordered_for_a_file_whose_mirror_is_being_promoted():
     holder(site, 0).lose([buffer.by_file[0].id], site.now)
     site.finish()
     assert 0 not in ordered and site.reads[0] == 1
+
+
+def test_a_file_on_the_sites_disk_is_needed_when_its_mirror_goes(monkeypatch):
+    site, nodes = sharing_one_file(monkeypatch)
+    site.tell("reco", "pause")
+    mirroring, answers = with_mirrors(nodes)[0], set()
+    site.command(ChangeNode(node=mirroring.name, verb="drain"))
+    site.until(lambda: answers.update(ask(site, [0]).needs) or mirroring not in with_mirrors(nodes))
+    site.wait(5)
+    assert answers | set(ask(site, [0]).needs) == {Need.BOOKED}

@@ -5,8 +5,11 @@ import pytest
 from carousel.protocol.commands import ChangeNode, Limit
 from carousel.protocol.room import CopiesSynced, DiskRoom, SyncCopies, TakeCopy
 from carousel.protocol.storage import Restarting
+from carousel.protocol.tape import Need
 from carousel.storage.node import DRAIN_S, HAND_OVER_S
+from tests.support.expected_failures import need
 from tests.support.node_faults import bring_back, holder
+from tests.support.online_files import ask
 from tests.support.scheduler import FILE_BYTES, Site, each, tidy
 from tests.support.tight_sites import alarm
 
@@ -323,3 +326,14 @@ def test_the_spare_serves_again_before_a_copy_that_cannot_be_fsynced_is_unlinked
     drain(site, node)
     site.wait(60)
     assert site.engine.scheduler.buffer.by_file[0].store.name == node.name
+
+
+def test_a_file_on_the_sites_disk_is_needed_all_through_a_move():
+    site, source = sharing_one_file()
+    site.tell("reco", "pause")
+    answers, step = set(), site._step
+    site._step = lambda: step() or answers.update(ask(site, [0]).needs)
+    drain(site, source)
+    site.wait(5)
+    need(holder(site, 0) not in (source, None) and site.reads[0] == 1)
+    assert answers == {Need.BOOKED}

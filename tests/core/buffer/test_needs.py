@@ -1,21 +1,10 @@
 """What the leader tells a tape service about the files that it has brought online."""
 
-import numpy as np
-
 from carousel.core.interface import Ready
 from carousel.core.outbox import Outbox
-from carousel.protocol.listing import LISTED_ROW
-from carousel.protocol.tape import FileNeeds, Need, OnlineFiles
+from carousel.protocol.tape import FileNeeds, Need
+from tests.support.online_files import ask
 from tests.support.scheduler import Site, each, tidy
-
-
-def ask(site, files, peer=None):
-    engine, sizes = site.engine, site.catalog.files.size
-    rows = np.array([(1 << 50, file, sizes[file % 10], 0) for file in files], LISTED_ROW)
-    peer = peer or next(iter(engine.scheduler.visits.libraries)).peer
-    engine.receive(site.now, peer, [OnlineFiles(rows.tobytes())])
-    ready = engine.context.ready
-    return [it for _, it in (*ready.eager, *ready.sends) if isinstance(it, FileNeeds)][-1]
 
 
 def staged_site():
@@ -46,6 +35,12 @@ def test_a_leader_that_has_yet_to_hear_the_nodes_lets_nothing_go():
     site.fail_over()
     site.wait(0.5)
     assert set(ask(site, range(10)).needs) == {Need.BOOKED}
+
+
+def test_no_answer_that_lets_a_file_go_is_sent_ahead_of_the_log():
+    answer = ask(site := staged_site(), [0, 7])
+    ready = site.engine.context.ready
+    assert answer in [it for _, it in ready.sends] and answer not in [it for _, it in ready.eager]
 
 
 def test_a_service_that_is_not_on_duty_gets_no_room():

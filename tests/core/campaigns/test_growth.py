@@ -127,7 +127,9 @@ def test_a_plan_that_is_overtaken_starts_none_of_the_tasks_that_it_was_to_let_in
 def test_a_campaign_that_is_cancelled_as_it_takes_in_tasks_keeps_its_books(width):
     site = Site(tidy(40), planning_s=40)
     usual = site.nodes.settings(0)  # With these settings, even a short list is indexed in a job.
-    site.nodes.settings = lambda _: replace(usual, seats=replace(usual.seats, request_inputs=0))
+    site.nodes.settings = lambda _: replace(
+        usual, sweep_places=replace(usual.sweep_places, request_inputs=0)
+    )
     site.fail_over()
     growing = Growing(site, groups(range(40), width), 4)
     site.wait(1_000)

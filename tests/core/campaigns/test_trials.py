@@ -116,7 +116,7 @@ def test_amend_runs_the_trial_again_and_bars_approval_meanwhile():
 def test_outputs_of_a_second_trial_get_plain_paths_and_those_of_a_later_redo_do_not(path):
     def delivered():
         orders = site.orders_of("DeliverOutputs")
-        return {paths_of(it, it.templates[0])[0] for order in orders for it in order.parcels}
+        return {paths_of(it, it.templates[0])[0] for order in orders for it in order.delivery_items}
 
     site = tried(path=path)
     site.makes = {name: lambda task, name=name: [f"{name}{task}"] for name in ("reco", "merge")}

@@ -256,16 +256,18 @@ def test_a_campaign_that_stood_aside_in_an_outage_runs_again_while_others_still_
     assert site.status("struck").committed > 500
 
 
-def with_no_seats(site):
+def with_no_sweep_places(site):
     """Every campaign with one input a task is a request."""
     usual = site.nodes.settings(0)
-    site.nodes.settings = lambda _: replace(usual, seats=replace(usual.seats, singles=0))
+    site.nodes.settings = lambda _: replace(
+        usual, sweep_places=replace(usual.sweep_places, singles=0)
+    )
     site.fail_over()
     return site
 
 
 def test_a_request_that_has_yielded_stays_away_while_the_others_errand_is_under_way():
-    site = with_no_seats(Site(tidy(600), (20,), pools={"grid": (1, 1), "own": (1, 1)}))
+    site = with_no_sweep_places(Site(tidy(600), (20,), pools={"grid": (1, 1), "own": (1, 1)}))
     seconds, shared = [20, *[10**7] * 59], range(50, 60)
     site.submit("slow", each(range(60)), seconds=seconds, pools=["own"], may_step_aside=True)
     slow = site.catalog.campaign("slow")
@@ -278,7 +280,7 @@ def test_a_request_that_has_yielded_stays_away_while_the_others_errand_is_under_
 
 
 def test_a_request_that_was_stuck_when_it_left_gets_its_whole_patience_when_it_returns():
-    site = with_no_seats(Site(tidy(600), pools={"grid": (1, 1)}))
+    site = with_no_sweep_places(Site(tidy(600), pools={"grid": (1, 1)}))
     site.submit("slow", each(range(5)), seconds=[20, *[10**7] * 4])
     queue = site.engine.scheduler.queues.all[0]
     site.until(lambda: queue.stuck)

@@ -12,8 +12,8 @@ import pytest
 
 from carousel.coordinator import scratch
 from carousel.core import validate
+from carousel.core.catalog import cold_store, paged_out, sealing, snapshot
 from carousel.core.catalog import records as r
-from carousel.core.catalog import sealing, shelf, shelved, snapshot
 from carousel.core.catalog.bulk import FileBatch, TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
@@ -67,7 +67,7 @@ def restored(catalog: Catalog, inputs: list[list[int]] = SINGLE) -> Catalog:
 def all_about(campaign: Campaign, attributes: set[str]) -> list[object]:
     tasks, rows = campaign.tasks, np.arange(3)
     found = [getattr(campaign, name) for name in sorted(attributes - {"_offset_at"})]
-    columns = np.ndarray | memoryview | shelved.ShelvedColumn | shelved.ShelvedItems
+    columns = np.ndarray | memoryview | paged_out.PagedOutColumn | paged_out.PagedOutItems
     return [
         *(np.array(it[:]).tolist() for it in found if isinstance(it, columns)),
         *(campaign.facts, campaign.single, campaign.scope, campaign.revisions),
@@ -101,7 +101,7 @@ def test_it_is_repaired_deleted_redone_and_restored_as_any_other(monkeypatch, in
 
     seen, sealed = life()
     assert sealed[::2] == sealed[1::2] == [False, True, True, False]
-    monkeypatch.setattr(sealing, "_may_be_shelved", lambda _: False)
+    monkeypatch.setattr(sealing, "_may_be_paged_out", lambda _: False)
     monkeypatch.setattr(sealing, "_is_final", lambda _: False)
     assert life() == (seen, [False] * 8)
 
@@ -114,7 +114,7 @@ def test_facts_that_were_taken_before_it_was_sealed_still_follow_it():
     assert facts.deleted == 1
 
 
-def test_a_large_one_may_change_while_it_is_being_shelved(monkeypatch):
+def test_a_large_one_may_change_while_it_is_being_paged_out(monkeypatch):
     monkeypatch.setattr(sealing, "MOST_RECOUNTED_TASKS", 2)
     finish(catalog := site(), campaign := start(catalog, [[n] for n in range(50)], False))
     expected, rng = campaign.holders.copy(), np.random.default_rng(1)
@@ -129,7 +129,7 @@ def test_a_large_one_may_change_while_it_is_being_shelved(monkeypatch):
 
 def test_a_restart_parses_no_short_task_list(monkeypatch):
     finish(catalog := site(), start(catalog, SINGLE))
-    monkeypatch.setattr(shelved, "_parsed", pytest.fail)
+    monkeypatch.setattr(paged_out, "_parsed", pytest.fail)
     monkeypatch.setattr(pa.ipc, "open_file", pytest.fail)
     assert restored(catalog).campaigns[0].attempt.tolist() == [10, 11, 12]
 
@@ -178,8 +178,9 @@ def test_a_sealed_campaign_keeps_less_than_a_kilobyte(tmp_path):
         for _ in range(count):
             finish(catalog, start(catalog, [[n] for n in range(100)]))
             catalog.sealing.advance()
-        catalog.sealing.may_read(np.array([0]))  # these two write out what the shelves have cached
-        catalog.sealing.shelf.lines(np.array([0]))
+        # These two write out what the pages out have cached.
+        catalog.sealing.may_read(np.array([0]))
+        catalog.sealing.cold_store.lines(np.array([0]))
         gc.collect()
         return tracemalloc.get_traced_memory()[0]
 
@@ -193,7 +194,7 @@ def test_a_sealed_campaign_keeps_less_than_a_kilobyte(tmp_path):
 
 
 def test_with_a_full_disk_it_stays_in_memory():
-    class Full(shelf.Medium):
+    class Full(cold_store.Medium):
         def enlarge(self, *_):
             raise OSError(errno.ENOSPC, "full")
 

@@ -5,8 +5,8 @@ from collections import Counter, deque
 import pytest
 
 from carousel.coordinator.survey import Survey
+from carousel.core.catalog.cold_store import ColdStore
 from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.shelf import Shelf
 from carousel.core.views.usage import usage
 from carousel.protocol import commands as c
 from tests.support.deliveries import Delivering
@@ -17,8 +17,8 @@ def test_a_new_leader_opens_none_of_them(monkeypatch):
     site = Delivering()
     before = usage(site.catalog, site.engine.scheduler)
     assert site.catalog.campaign("reco").sealed
-    assert not site.engine.outputs.deliveries._couriers
-    monkeypatch.setattr(Shelf, "read", pytest.fail)
+    assert not site.engine.outputs.deliveries._delivery_queues
+    monkeypatch.setattr(ColdStore, "read", pytest.fail)
     monkeypatch.setattr(site.catalog.sealing, "facts_of", pytest.fail)
     old = site.engine
     new = type(old)(site.catalog, old.context.settings, 9, site.now, type(old.scheduler))
@@ -44,7 +44,7 @@ def test_a_lost_node_s_copies_are_made_again(restarted):
     assert set(campaign.holders.ravel().tolist()) == {0, 1, 2} - {lost.id}
 
 
-def test_a_task_that_is_retried_on_the_shelf_gets_all_its_attempts_again():
+def test_a_task_that_is_retried_on_the_cold_store_gets_all_its_attempts_again():
     site = Site(tidy(10))
     site.submit("all", each(range(10)), fails={3: 10**6}, retries=2)
     campaign = site.catalog.campaign("all")
@@ -53,7 +53,7 @@ def test_a_task_that_is_retried_on_the_shelf_gets_all_its_attempts_again():
         assert campaign.failures[3] == 3
         site.tell("all", "abandon", [3])
         site.wait(10)
-        assert type(campaign).__name__ == "Shelved"
+        assert type(campaign).__name__ == "PagedOut"
         site.tell("all", "retry", [3])
 
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.forecast import proposal
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.forecast import forecaster, proposal
 from carousel.core.status import picture_for
 from carousel.protocol.commands import CampaignSpec, HoldCartridge
 from tests.support.expected_failures import known
@@ -196,3 +196,15 @@ def test_a_campaign_of_a_few_run_times_is_not_forecast_early_if_its_last_task_is
     site = Site(tidy(48, 48), shares=(60,))
     site.submit("short", each(range(48)), seconds=[500] * 47 + [1_900], estimate_s=500)
     assert errors(site, 500)["short"].min() > -0.25
+
+
+def test_a_look_that_stands_for_a_while_learns_of_new_cartridges(monkeypatch):
+    monkeypatch.setattr(forecaster, "RIVALS_PER_LOOK_S", 0.001)  # as in a crowd
+    site = Site(tidy(400).slice(0, 200))
+    site.submit("old", each(range(200)))
+    site.wait(300)
+    assert site.status("old").forecast_at
+    site.engine.add_files(site.now, 0, ("more", FileBatch(tidy(400).slice(200))))
+    site.submit("new", each([*range(200), 399]))
+    site.wait(200)
+    assert site.status("new").forecast_at

@@ -8,7 +8,7 @@ import pytest
 
 from carousel.core.catalog.bulk import Ranges
 from carousel.core.catalog.records import TaskFlag
-from carousel.core.outputs.owed import flagged
+from carousel.core.outputs.delivery.owed import flagged
 from carousel.errors import BadInput
 from carousel.protocol import commands as c
 from tests.support import deliveries
@@ -21,7 +21,7 @@ class Archiving(Restorable):
         self.wait(1_400)
 
     def asked(self) -> int:
-        return sum(len(order.parcels) for order in self.orders_of("DeliverOutputs"))
+        return sum(len(order.delivery_items) for order in self.orders_of("DeliverOutputs"))
 
     def dropped(self) -> int:
         return int(flagged(self.catalog.campaigns[0], slice(None), TaskFlag.DROPPED).sum())

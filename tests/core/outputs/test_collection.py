@@ -85,7 +85,7 @@ def test_an_output_is_not_dropped_before_a_manifest_lists_it():
 def test_a_campaign_that_has_delivered_all_costs_a_step_nothing(monkeypatch):
     site = Delivering(drop=True)
     deliveries = site.engine.outputs.deliveries
-    for part in (*deliveries._couriers.values(), *deliveries._clerks.values()):
+    for part in (*deliveries._delivery_queues.values(), *deliveries._retractors.values()):
         monkeypatch.setattr(part, "advance", pytest.fail)
     monkeypatch.setattr(deliveries, "_review_backlog", pytest.fail)
     site.head("other")

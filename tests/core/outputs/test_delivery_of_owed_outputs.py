@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from carousel.client import Client
-from carousel.core.outputs import senders
+from carousel.core.outputs.delivery import senders
 from carousel.protocol.delivery import MANIFESTS, DeliverOutputs
 from carousel.protocol.worker import OutputFile
 from tests.support.clusters import Shell, write_files

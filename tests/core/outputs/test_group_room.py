@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from carousel.common.units import parse_size
 from carousel.core.catalog import records as r
 from carousel.core.outputs import group_room
 from carousel.core.outputs.deletion import ways_to_room
@@ -11,7 +12,6 @@ from carousel.protocol.commands import Destination, IssueToken, RevokeToken, Set
 from carousel.protocol.storage import ROW_BYTES
 from carousel.protocol.worker import OutputFile, Result
 from carousel.sim import workers
-from carousel.units import parse_size
 from tests.support.deliveries import URL, Delivering
 from tests.support.expected_failures import known
 from tests.support.productions import Works

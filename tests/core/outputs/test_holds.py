@@ -9,7 +9,8 @@ import pytest
 
 from carousel.coordinator.manifest import Books
 from carousel.core.catalog.records import TaskFlag, TaskState
-from carousel.core.outputs import batches, deletion
+from carousel.core.outputs import deletion
+from carousel.core.outputs.delivery import batches
 from carousel.protocol import commands as c
 from carousel.protocol import delivery as m
 from carousel.protocol.storage import ROW_BYTES, OutputKey, OutputSpace, SaveHolds
@@ -80,7 +81,9 @@ class Redone(Moving):
     def most_read_back(self) -> int:
         """Return the bytes of the largest order."""
         orders = self.orders_of("ReadBackOutputs")
-        return max(sum(f.size + ROW_BYTES for p in it.parcels for f in p.files) for it in orders)
+        return max(
+            sum(f.size + ROW_BYTES for p in it.delivery_items for f in p.files) for it in orders
+        )
 
     def is_at_rest(self) -> bool:
         root, row = self.catalog.campaign("reco"), self.status("reco")
@@ -373,14 +376,14 @@ def test_the_successors_that_are_held_at_once_are_bounded_by_their_bytes(monkeyp
     most_bytes = 3 * site.catalog.campaign("fix").mean_output_bytes
     monkeypatch.setattr(batches, "BATCH_BYTES", most_bytes)
     site.collect()
-    assert max(len(order.parcels) for order in site.orders_of("ReadBackOutputs")) <= 3
+    assert max(len(order.delivery_items) for order in site.orders_of("ReadBackOutputs")) <= 3
     assert site.there() == site.new and site.is_at_rest()
 
 
 def test_a_successor_that_is_being_recalled_is_waited_for():
     def carry_out(order):
         if isinstance(order, m.ReadBackOutputs) and site.now < online_at:
-            attempts = [it.key.attempt for it in order.parcels]
+            attempts = [it.key.attempt for it in order.delivery_items]
             return m.OrderDone(order.token, found=[False] * len(attempts), recalling=attempts)
         return Redone.carry_out(site, order)
 

@@ -133,7 +133,9 @@ def test_one_redos_route_that_hangs_has_no_other_output_delivered_twice():
     site.wait(100)
     site.redo("reco", [1], "other")
     site.wait(1_000)
-    sent = [it.campaign for order in site.orders_of("DeliverOutputs") for it in order.parcels]
+    sent = [
+        it.campaign for order in site.orders_of("DeliverOutputs") for it in order.delivery_items
+    ]
     assert site.status("other").delivered == sent.count("other") == 1
 
 

@@ -3,7 +3,7 @@
 import pytest
 
 from carousel.core.catalog.records import TaskState
-from carousel.core.outputs.clerk import Clerk
+from carousel.core.outputs.delivery.retractions import RetractionWorker
 from carousel.errors import Conflict, Unavailable
 from carousel.protocol import delivery as m
 from carousel.protocol.commands import Destination
@@ -98,13 +98,13 @@ def test_that_needs_neither_a_destination_of_that_redo_nor_an_answer_from_one(ch
 
 
 @pytest.mark.parametrize("name", ["reco", "skim"])
-def test_two_outputs_of_a_task_never_stand_at_one_place_though_its_clerk_is_behind(
+def test_two_outputs_of_a_task_never_stand_at_one_place_though_its_retractor_is_behind(
     monkeypatch, name
 ):
     site = Moving(path=OWN)
     site.step("skim", "reco", destination=Destination(url=URL, path=OWN))
     site.settle()
-    monkeypatch.setattr(Clerk, "advance", lambda _: None)
+    monkeypatch.setattr(RetractionWorker, "advance", lambda _: None)
     for called in ("fix", "fix2"):
         site.redo(name, [0, 2], called)
         site.settle()

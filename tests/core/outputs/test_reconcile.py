@@ -4,7 +4,7 @@ import contextlib
 import sqlite3
 
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.outputs import reconcile, verdicts
+from carousel.core.outputs.replicas import reconcile, verdicts
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.storage import CheckOutputs
 from carousel.storage.output_index import Layout

@@ -107,16 +107,20 @@ def test_only_an_old_releases_outputs_are_looked_for_at_an_earlier_place(old):
         as_before_manifests(site)
     amend(site, url="s3://other")
     site.place, site.orders = Place(), []
-    site.place.deliver = lambda _, parcel, answer: answer.elsewhere.append(parcel.key.attempt)
+    site.place.deliver = lambda _, delivery_item, answer: answer.elsewhere.append(
+        delivery_item.key.attempt
+    )
     resume(site, site.back_up())
     sought = [
-        list(it.elsewhere) for sent in site.orders_of("DeliverOutputs") for it in sent.parcels
+        list(it.elsewhere)
+        for sent in site.orders_of("DeliverOutputs")
+        for it in sent.delivery_items
     ]
     assert sought == [[URL]] * 4 * old and site.status("reco").ending == "complete"
     assert not site.place.standing()
 
 
-def test_dropped_outputs_can_be_collected_after_a_spell_with_no_destination():
+def test_dropped_outputs_can_be_collected_after_a_trip_with_no_destination():
     site = Restorable(path=OWN, drop=True)
     amend(site, remove=True)
     amend(site, url=URL)

@@ -12,10 +12,10 @@ from carousel.errors import NoRoom, Unavailable
 from carousel.protocol import storage as m
 from carousel.protocol.commands import ChangeNode
 from carousel.storage import node
-from carousel.storage.client import StorageClient
 from carousel.storage.output_index import OutputIndex
 from carousel.storage.outputs import Outputs
-from carousel.storage.wire import SMALL_BYTES
+from carousel.transfer.client import StorageClient
+from carousel.transfer.wire import SMALL_BYTES
 from tests.support.sites import until
 from tests.support.storage import rig_of, spoil_output
 from tests.support.stored_outputs import DURATIONS, GRACE_S, TASKS, WORKER, cluster
@@ -217,8 +217,8 @@ async def test_large_outputs_are_freed_though_their_rows_cannot_be_deleted(site,
     monkeypatch.setattr(OutputIndex, "__init__", lambda *a: (opened(*a), shelves.append(a[0]))[0])
     async with rig_of(site) as rig:
         await rig.worker.store(key, "out", LARGE)
-        for shelf in shelves:
-            shelf._db.execute("PRAGMA query_only = 1")
+        for cold_store in shelves:
+            cold_store._db.execute("PRAGMA query_only = 1")
         rig.leader.broadcast(m.CollectOutputs([key]))
         await until(lambda: not list(site.folder.glob(f"data/*/outputs/**/{key.attempt}")))
 
@@ -247,8 +247,8 @@ async def test_a_neighbour_takes_the_copies_that_the_other_rack_cannot(
             raise trouble
         put(outputs, *args)
 
-    with monkeypatch.context() as spell:
-        spell.setattr(Outputs, "put", refuse_on_s4)
+    with monkeypatch.context() as trip:
+        trip.setattr(Outputs, "put", refuse_on_s4)
         await cluster.write_off("s3")
         await until(lambda: all(cluster.holders(task) == ["s1", "s2"] for task in tasks))
         told = f"copying from s[12] to s4 has failed: {trouble}"

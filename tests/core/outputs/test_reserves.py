@@ -23,7 +23,9 @@ def asked_by_a_new_leader(site: Moving) -> list[tuple[str, str]]:
     site.restart()
     site.wait(10_000)
     assert not site.engine.outputs.deliveries.alarms()
-    return sorted((it.url, it.mark) for it in site.orders_of("DeliverOutputs") if not it.parcels)
+    return sorted(
+        (it.url, it.mark) for it in site.orders_of("DeliverOutputs") if not it.delivery_items
+    )
 
 
 def test_each_folder_is_asked_once_while_it_has_something_to_collect():

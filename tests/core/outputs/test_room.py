@@ -5,7 +5,7 @@ import pytest
 from carousel.errors import Conflict
 from carousel.protocol import commands as c
 from carousel.protocol.storage import OutputKey, OutputSpace, PaceOutputs
-from carousel.protocol.worker import Cramped, Report
+from carousel.protocol.worker import Report, ShortOfRoom
 from tests.support.core import Harness
 from tests.support.productions import Works
 from tests.support.scheduler import Site, each, tidy
@@ -98,7 +98,7 @@ def test_what_a_lost_attempt_has_stored_makes_way_for_its_task_s_next_output():
     node.send(OutputSpace(0, 10**9, False, True))
     site.wait(200)
     assert len(node.outputs) == 2
-    second.worker.send(Report(cramped=[Cramped(second.attempt.attempt, 10**9)]))
+    second.worker.send(Report(short_of_room=[ShortOfRoom(second.attempt.attempt, 10**9)]))
     site.until(lambda: len(node.outputs) == 1, within_s=1_000)
     site.finish()
     assert site.catalog.campaign("one").attempt[0] == second.attempt.attempt in node.outputs
@@ -117,7 +117,7 @@ def test_the_nodes_are_told_to_keep_a_campaign_with_drop_to_its_part():
     orders.clear()
     site.wait(5)
     assert orders[-1].undelivered == [0] and not orders[-1].excused
-    site.runs[0].worker.send(Report(cramped=[Cramped(site.runs[0].attempt.attempt, 1)]))
+    site.runs[0].worker.send(Report(short_of_room=[ShortOfRoom(site.runs[0].attempt.attempt, 1)]))
     site.wait(15)
     assert orders[-1].excused == [0]  # nothing of it waits for the destination
     site.command(c.Amend(campaign="sick", destination=c.DestinationChange(remove=True)))

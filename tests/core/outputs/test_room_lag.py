@@ -2,7 +2,7 @@
 
 import pytest
 
-from carousel.protocol.worker import Cramped, Report
+from carousel.protocol.worker import Report, ShortOfRoom
 from tests.support.productions import Works
 
 
@@ -14,7 +14,7 @@ def test_a_group_closes_early_only_if_the_lack_of_room_lasts(waits_s, tasks):
     site.until(lambda: any(run.attempt.task == 2 for run in site.runs))
     (run,) = [run for run in site.runs if run.attempt.task == 2]
     site.wait(1_000 - waits_s)
-    run.worker.send(Report(cramped=[Cramped(run.attempt.attempt, 1)]))
+    run.worker.send(Report(short_of_room=[ShortOfRoom(run.attempt.attempt, 1)]))
     merge = site.catalog.campaign("merge")
     site.until(lambda: merge.ended)
     assert merge.tasks.count == tasks

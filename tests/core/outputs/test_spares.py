@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from carousel.core.outputs import spares
+from carousel.core.outputs.replicas import spares
 from carousel.protocol import storage as m
 from tests.support.sites import until
 from tests.support.storage import spoil_output

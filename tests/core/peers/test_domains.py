@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.core.catalog.node import Node
-from carousel.core.outputs import repair
+from carousel.core.outputs.replicas import repair
 from carousel.core.outputs.room import capacity_bytes
 from carousel.core.peers import domains
 from carousel.core.peers.shortage import shortage, ways_around

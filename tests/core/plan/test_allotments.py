@@ -4,6 +4,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from carousel.core.scheduler import Scheduler
 from carousel.protocol.commands import HoldCartridge
 from carousel.sim import scenario, world
@@ -44,6 +46,7 @@ def test_a_small_request_does_not_wait_for_the_pass():
     assert site.ends["request"] < 1_600 and site.ends["pass"] < 1.04 * pass_s(2_000)
 
 
+@pytest.mark.timeout(900)  # the simulation takes three CPU-minutes
 def test_urgent_requests_do_not_wait_behind_a_pass_with_much_read_files(tmp_path):
     subprocess.run([sys.executable, SITES, tmp_path / "site", "--seed=1"], check=True)
     site = scenario.load(tmp_path / "site")

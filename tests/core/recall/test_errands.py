@@ -123,13 +123,13 @@ def test_a_request_with_several_inputs_needs_no_plan_beside_a_large_one(fail_ove
 def test_requests_with_several_inputs_that_would_overfill_the_buffer_take_turns(
     monkeypatch, places
 ):
-    monkeypatch.setattr("carousel.core.recall.steering.entrance.MAX_IN_LINE", places)
+    monkeypatch.setattr("carousel.core.recall.steering.campaign_admission.MAX_IN_LINE", places)
     site = Site(tidy(FILES, PER_CARTRIDGE), (BUFFER,))
     site.command(Limit(drives=0))
     for number in range(150):
         site.submit(f"w{number}", [list(range(number, FILES, PER_CARTRIDGE))])
     last = site.status("w149")
-    need(150 * FILES / PER_CARTRIDGE > BUFFER and site.engine.scheduler.queues.seats)
+    need(150 * FILES / PER_CARTRIDGE > BUFFER and site.engine.scheduler.queues.sweep_places)
     assert last.state == ("queued" if places == 20 else "running"), last.why
     assert last.state == "running" or "all campaigns can finish" in last.why.message
     site.command(Limit(lift=True))
@@ -204,7 +204,7 @@ def test_a_light_user_does_not_wait_for_the_late_requests_of_a_flood_in_his_grou
 @pytest.mark.parametrize("file", [0, 151], ids=["same cartridge", "another"])
 @pytest.mark.parametrize("fail_over", [False, True])
 def test_a_request_interrupts_a_visit_that_has_all_its_reads_on_order(monkeypatch, file, fail_over):
-    monkeypatch.setattr("carousel.core.recall.steering.roster.REQUEST", 1 / 64)
+    monkeypatch.setattr("carousel.core.recall.steering.room.REQUEST", 1 / 64)
     site = Site(tidy(152, 151), (5_000,), 1)
     site.submit("reco", each(range(1, 151)))
     site.until(lambda: len(site.reads) > 3)

@@ -22,10 +22,10 @@ def beside_a_stalled_production(tasks, **spec):
     return site
 
 
-def ask(site):
+def ask(site, files=10):
     """Return the first request that is not served within two hours, if any."""
-    for first in ASKED[::10]:
-        site.submit(name := f"request{first}", each(range(first, first + 10)), pools=["grid"])
+    for first in ASKED[::files]:
+        site.submit(name := f"request{first}", each(range(first, first + files)), pools=["grid"])
         site.wait(7_200)
         if site.catalog.campaign(name).unfinished:
             return name
@@ -67,6 +67,31 @@ def test_a_later_choice_frees_a_waiting_request(choice):
     waiting = ask(site)
     site.command(choice)
     site.until(lambda: not site.catalog.campaign(waiting).unfinished, within_s=1_800)
+
+
+@LISTS
+def test_a_new_leader_evicts_what_was_read_for_requests_and_nothing_else(tasks):
+    site = beside_a_stalled_production(tasks)
+    waiting = ask(site)
+    site.fail_over()
+    site.command(Amend(campaign="production", settings=SettingsChange(keep_for="started")))
+    site.wait(7_200)
+    assert not site.catalog.campaign(waiting).unfinished
+    first = int(waiting.removeprefix("request"))
+    assert not site.engine.scheduler.buffer.servable[ASKED[0] : first].any()
+    site.set_pool("slow", up=True)
+    site.finish()
+    assert all(ASKED[0] <= file < first + 10 for file, count in site.reads.items() if count > 1)
+
+
+def test_a_choice_after_a_failover_frees_a_request_in_a_small_buffer():
+    site = Site(tidy(FILES), shares=(32,), pools=POOLS)
+    site.submit("production", groups(range(FILES), 3), pools=["slow"], seconds=10**6)
+    site.wait(600)
+    waiting = ask(site, 4)
+    site.fail_over()
+    site.command(Amend(campaign="production", settings=SettingsChange(keep_for="started")))
+    site.until(lambda: not site.catalog.campaign(waiting).unfinished, within_s=7_200)
 
 
 def test_the_operators_choice_outlives_the_leader():

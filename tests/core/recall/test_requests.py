@@ -1,9 +1,9 @@
-"""Room and seats follow from present claims, and what is sick never takes all of either."""
+"""Room and places follow from present claims, and what is sick never takes all of either."""
 
 import pytest
 
 from carousel.core.catalog.records import GroupSet, TaskState
-from carousel.core.seats import Seats
+from carousel.core.sweep_limits import SweepLimits
 from carousel.protocol.commands import HoldCartridge, Limit
 from tests.support.expected_failures import known, need
 from tests.support.scheduler import FILE_BYTES, FOR_GOOD, Site, each, groups, tidy
@@ -34,16 +34,16 @@ def is_served(site, owner, tasks, within_s=1_500, **spec):
 
 
 @pytest.fixture
-def few_seats(monkeypatch):
-    defaults = Seats.__init__.__defaults__
-    monkeypatch.setattr(Seats.__init__, "__defaults__", (*defaults[:2], 3, 6))
+def few_sweep_places(monkeypatch):
+    defaults = SweepLimits.__init__.__defaults__
+    monkeypatch.setattr(SweepLimits.__init__, "__defaults__", (*defaults[:2], 3, 6))
 
 
 @pytest.mark.parametrize("fail_over", [False, True])
 @pytest.mark.parametrize("verb", ["abandon", "defer"])
 @pytest.mark.parametrize("width", [1, 2])
-def test_a_campaign_with_no_claims_has_no_seat_until_it_is_retried(
-    few_seats, verb, width, fail_over
+def test_a_campaign_with_no_claims_has_no_place_until_it_is_retried(
+    few_sweep_places, verb, width, fail_over
 ):
     site = new_site(production=False)
     for number in range(3):
@@ -55,12 +55,12 @@ def test_a_campaign_with_no_claims_has_no_seat_until_it_is_retried(
     if fail_over:
         site.fail_over()
     site.wait(100)
-    assert not site.engine.scheduler.queues.seats
+    assert not site.engine.scheduler.queues.sweep_places
     site.submit("next", groups(range(10, 30), 2))
     site.finish("next")
     runs = len(site.runs)
     site.tell("old0", "retry", [0])
-    assert site.engine.scheduler.queues.seats == (set() if width == 1 else {0})
+    assert site.engine.scheduler.queues.sweep_places == (set() if width == 1 else {0})
     site.until(lambda: len(site.runs) > runs)
 
 
@@ -134,7 +134,7 @@ def test_requests_for_a_held_cartridge_stop_no_other(files):
     site.until(lambda: "old29" in site.ends, 3_000)
 
 
-def test_requests_for_a_held_cartridge_take_no_seat(few_seats):
+def test_requests_for_a_held_cartridge_take_no_place(few_sweep_places):
     site = with_requests_for_a_held_cartridge(50, production=False)
     assert is_served(site, "pat", groups(range(20), 2))
 

@@ -1,6 +1,7 @@
 """What a sweep orders, and what it leaves for later."""
 
 from carousel.core.recall.steering import turns
+from carousel.core.recall.steering.drives import Drives
 from tests.support.scheduler import FILE_BYTES, READ_S, Site, each, tidy
 
 AGE_S = 5_000
@@ -21,6 +22,30 @@ def test_a_production_fills_up_a_requests_visit_that_waits_for_its_age():
     site.finish()
     assert max(site.ends.values()) < AGE_S
     assert set(site.reads.values()) == {1}
+
+
+def test_a_crowd_of_waiting_visits_is_not_searched_once_for_each_of_them(monkeypatch):
+    looks, preempt = [], Drives._preempt_at_site
+
+    class Counted(dict):
+        def __getitem__(self, visit):
+            self.looks += 1
+            return super().__getitem__(visit)
+
+    def counted(drives, library):
+        drives.mounts = Counted(drives.mounts)
+        drives.mounts.looks, tries = 0, drives._tries
+        preempt(drives, library)
+        if tries == drives._tries:  # each campaign that is served costs a search of its own
+            looks.append((drives.mounts.looks, len(drives.mounts)))
+
+    monkeypatch.setattr(Drives, "_preempt_at_site", counted)
+    site = Site(tidy(120, 2), (200, 200), drives=1, **RULE)
+    for number in range(60):
+        site.submit(f"request{number}", each([2 * number]))
+    site.finish()
+    assert max(visits for _, visits in looks) >= 30
+    assert max(count / max(visits, 1) for count, visits in looks) <= 5
 
 
 def test_a_shorter_campaigns_sweeps_skip_a_long_stretch_of_the_longer_ones(monkeypatch):

@@ -5,7 +5,7 @@ import pytest
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog import snapshot
 from carousel.core.catalog.records import OwnerChanged, Phase, TasksChanged, TaskState
-from carousel.core.seats import Seats
+from carousel.core.sweep_limits import SweepLimits
 from carousel.errors import BadInput, TooLarge
 from carousel.protocol.commands import Limit, SetGroup
 from tests.support.changing_sites import correct
@@ -272,7 +272,7 @@ def test_resume_says_at_once_that_a_paused_step_keeps_a_redo_out():
     ends_whole(site, tasks)
 
 
-def test_riders_keep_no_file_once_the_step_has_given_it_up():
+def test_early_tasks_keep_no_file_once_the_step_has_given_it_up():
     site, tasks = redo_that_does_not_fit(seconds=300)
     site.command(Limit(drives=0))
     assert site.catalog.campaign("fix").rides().any()
@@ -283,7 +283,7 @@ def test_riders_keep_no_file_once_the_step_has_given_it_up():
     ends_whole(site, tasks)
 
 
-def test_a_rider_that_is_held_can_be_retried_by_name():
+def test_a_early_task_that_is_held_can_be_retried_by_name():
     site, tasks = redo_that_does_not_fit(fails=dict.fromkeys(range(14), FOR_GOOD))
     fix = site.catalog.campaign("fix")
     site.until(lambda: not fix.facts.counts[TaskState.OPEN])
@@ -371,13 +371,13 @@ def test_steps_of_an_ended_campaign_take_turns(one_at_a_time):
 
 
 @pytest.fixture
-def one_seat(monkeypatch):
-    monkeypatch.setattr(Seats, "most", property(lambda _: 1, lambda *_: None))
-    monkeypatch.setattr("carousel.core.recall.steering.entrance.MAX_IN_LINE", 1)
+def one_place(monkeypatch):
+    monkeypatch.setattr(SweepLimits, "most", property(lambda _: 1, lambda *_: None))
+    monkeypatch.setattr("carousel.core.recall.steering.campaign_admission.MAX_IN_LINE", 1)
 
 
-@pytest.mark.usefixtures("one_seat")
-def test_a_suspended_production_s_seats_go_to_a_campaign_that_waits():
+@pytest.mark.usefixtures("one_place")
+def test_a_suspended_production_s_sweep_places_go_to_a_campaign_that_waits():
     site = production(tasks := groups(range(FILES), 2))
     assert "queued" in site.head("stranger", tasks).message
     for name in ("reco", "calib"):
@@ -385,8 +385,8 @@ def test_a_suspended_production_s_seats_go_to_a_campaign_that_waits():
     site.finish("stranger")
 
 
-@pytest.mark.usefixtures("one_seat")
-def test_a_step_does_not_keep_its_parent_from_a_seat():
+@pytest.mark.usefixtures("one_place")
+def test_a_step_does_not_keep_its_parent_from_a_place():
     site = production(tasks := groups(range(FILES), 2))
     site.tell("calib", "suspend")
     site.restart()

@@ -71,7 +71,7 @@ def test_a_new_leader_reads_nothing_more_for_a_campaign_whose_tasks_all_fail():
 
 
 @pytest.mark.parametrize("cure", ["amend", "by itself", "cancel"])
-def test_a_spell_of_failures_ends_under_a_new_leader_too(cure):
+def test_a_trip_of_failures_ends_under_a_new_leader_too(cure):
     site = with_a_bad_release()
     site.fail_over()
     if cure == "cancel":
@@ -82,4 +82,4 @@ def test_a_spell_of_failures_ends_under_a_new_leader_too(cure):
             site.command(Amend(campaign="reco", command=["mended"]))
         site.until(lambda: site.status("reco").committed > 100)
     site.wait(1)
-    assert not site.catalog.site.spells
+    assert not site.catalog.site.trips

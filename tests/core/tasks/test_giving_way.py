@@ -3,7 +3,7 @@
 import pytest
 
 from carousel.protocol import commands as c
-from carousel.protocol.worker import Cramped, Report
+from carousel.protocol.worker import Report, ShortOfRoom
 from tests.support.productions import Works
 from tests.support.scheduler import each
 from tests.support.step_scenes import EACH_BYTES
@@ -40,7 +40,7 @@ def fill_the_slots(site, read, slots=3):
 
 def cramp(site, name):
     for run in running(site, name):
-        run.worker.send(Report(cramped=[Cramped(run.attempt.attempt, 1)]))
+        run.worker.send(Report(short_of_room=[ShortOfRoom(run.attempt.attempt, 1)]))
 
 
 def ends(site, name):
@@ -204,7 +204,7 @@ def test_a_campaign_that_found_no_room_keeps_its_trial_until_an_attempt_is_in_it
 def test_an_attempt_that_has_found_room_keeps_its_slot_while_it_uploads():
     site = with_large_outputs()
     first, *_ = site.runs
-    first.worker.send(Report(cramped=[Cramped(first.attempt.attempt, None)]))
+    first.worker.send(Report(short_of_room=[ShortOfRoom(first.attempt.attempt, None)]))
     site.submit("other", each(OTHERS), seconds=FOR_EVER_S)
     site.wait(2_000)
     assert running(site, "large") == [first]

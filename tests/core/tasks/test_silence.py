@@ -89,7 +89,7 @@ def test_no_attempt_is_stopped_for_workers_that_have_yet_to_find_that_they_are_c
     assert not any(node.doubted for node in site.engine._roster.directory.nodes)
 
 
-@pytest.mark.parametrize("is_full", [True, False], ids=["full", "cramped"])
+@pytest.mark.parametrize("is_full", [True, False], ids=["full", "short_of_room"])
 def test_a_worker_keeps_no_task_if_one_of_the_two_nodes_that_it_reaches_lacks_room(is_full):
     site, worker = stuck_attempt()
     cut_off(site, [worker], ["s1"])

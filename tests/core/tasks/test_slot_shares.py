@@ -115,7 +115,7 @@ def test_a_round_beside_a_crowd_looks_at_every_campaign_over_several_steps(monke
     site.wait(RUN_S / 2)
     steps, step = [[]], site.engine.step
     monkeypatch.setattr(site.engine, "step", lambda now: steps.append([]) or step(now))
-    monkeypatch.setattr(TaskQueue, "review_cramped", lambda queue: steps[-1].append(queue.id))
+    monkeypatch.setattr(TaskQueue, "review_short_of_room", lambda queue: steps[-1].append(queue.id))
     site.wait(RUN_S / 4)
     assert max(map(len, steps)) == 8 and len(set().union(*steps)) == 30
 

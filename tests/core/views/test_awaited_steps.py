@@ -3,7 +3,7 @@
 import pytest
 
 from carousel.client.waiting import behind_held
-from carousel.protocol.worker import Cramped, Report
+from carousel.protocol.worker import Report, ShortOfRoom
 from tests.support.deliveries import Delivering
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD, each
@@ -73,7 +73,7 @@ def test_it_ends_if_a_steps_held_tasks_leave_the_parents_attempts_no_room_to_sto
     site.wait(1_000)
     assert not site.status("reco").ending
     for worker in site.nodes.workers:
-        worker.send(Report(cramped=[Cramped(attempt, 1) for attempt in worker.running]))
+        worker.send(Report(short_of_room=[ShortOfRoom(attempt, 1) for attempt in worker.running]))
     site.wait(200)
     assert [row.ending for row in site.status().campaigns] == ["held", "held"]
     assert "carousel retry skim" in site.status("reco").why.commands
@@ -108,7 +108,7 @@ def test_attempts_that_queue_behind_those_that_cannot_store_are_no_progress():
     site.head("reco", seconds=[20] + [10**6] * 19)
     site.wait(500)
     (worker,) = site.nodes.workers
-    worker.send(Report(cramped=[Cramped(attempt, 1) for attempt in worker.running]))
+    worker.send(Report(short_of_room=[ShortOfRoom(attempt, 1) for attempt in worker.running]))
     site.wait(200)
     assert site.status("reco").stalled_s
 
@@ -126,7 +126,7 @@ def test_a_campaign_that_was_held_back_for_its_destination_is_not_held_once_all_
     site = Delivering(settle=False, tasks=100, drop=True)
     with_little_room_for_outputs(site).down = True
     site.wait(600)
-    production = site.engine.scheduler.production
+    production = site.engine.scheduler.step_manager
     assert production.holds_back(site.catalog.campaign("reco"))
     production._stop = lambda *_: None  # it hears of the deliveries a step later
     site.down = False

@@ -4,8 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from carousel.cli import views
+from carousel.common.units import moment, size
 from carousel.protocol.commands import ChangeNode, DrainWorker
-from carousel.units import moment, size
 from tests.support.scheduler import FILE_BYTES, FOR_GOOD, READ_S, Site, each, tidy
 
 

@@ -2,10 +2,10 @@
 
 import pytest
 
+from carousel.common.units import parse_duration
 from carousel.core.views.census import Census
 from carousel.protocol.commands import SetGroup
 from carousel.protocol.status import CampaignQuery
-from carousel.units import parse_duration
 from tests.support import views
 from tests.support.scheduler import Site, each, tidy
 

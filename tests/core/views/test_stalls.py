@@ -132,6 +132,16 @@ def test_a_stall_whose_cause_nothing_knows_raises_an_alarm_too(monkeypatch):
     assert site.status("reco").forecast_at is None
 
 
+def test_no_cartridge_is_blamed_for_the_time_in_which_an_operator_stopped_the_drives():
+    site = under_way()
+    site.command(Limit(drives=0))
+    site.wait(3_000)
+    site.command(Limit(lift=True))
+    for _ in range(20):
+        site.wait(1)
+        assert not alarm_text(site)
+
+
 def test_drives_that_deliver_nothing_are_named(monkeypatch):
     site = under_way()
     monkeypatch.setattr(site.engine.scheduler.visits, "_send", lambda *_: None)

@@ -137,7 +137,7 @@ def test_a_step_in_which_an_earlier_release_cut_a_group_goes_on_and_says_so():
     site = making([1_000, 600, 600], seconds=[1, 2_000, 2_000], estimate_s=2_000)
     site.step("total", "reco", ALL)
     total = site.catalog.campaign("total")
-    site.engine.scheduler.production.readers[total.id].former.was_cut_unasked = True
+    site.engine.scheduler.step_manager.readers[total.id].builder.was_cut_unasked = True
     site.until(lambda: site.status("total").committed)
     assert total.step.closure.values.tolist() == [CUT]
     site.restart()

@@ -52,17 +52,17 @@ def no_gate():
 
     obstacle = rules.obstacle
 
-    def trusting(roster, disks, testimonies):
+    def trusting(roster, disks, witness_replies):
         if len(disks) >= roster.majority and any(disk.head for disk in disks.values()):
             return None
-        return obstacle(roster, disks, testimonies)
+        return obstacle(roster, disks, witness_replies)
 
     rules.obstacle = trusting
 
 
 def wrong_bytes():
     """A storage node's client hands over the right size with the wrong content."""
-    from carousel.storage.client import StorageClient
+    from carousel.transfer.client import StorageClient
 
     fetch = StorageClient.fetch
 

@@ -9,12 +9,12 @@ import pytest
 
 from carousel.config import Endpoint, XrootdConfig
 from carousel.errors import BadInput, CarouselError
-from carousel.storage.export.dav import Dav
-from carousel.storage.export.dav_client import DavClient
-from carousel.storage.export.xrootd import Xrootd
+from carousel.storage.destinations.dav import Dav
+from carousel.storage.destinations.dav_client import DavClient
+from carousel.storage.destinations.xrootd import Xrootd
 from carousel.storage.xrootd import agents
 from carousel.tape.gateway.adapter import NotDone
-from carousel.tape.xrootd import XrootdAdapter
+from carousel.tape.sites.xrootd import XrootdAdapter
 from tests.support.s3_servers import Valve
 from tests.support.xrootd_server import grid as grid
 from tests.support.xrootd_server import needs_xrootd

@@ -10,16 +10,17 @@ import pytest
 from aiohttp import web
 from OpenSSL import crypto
 
-from carousel import eventlog
+from carousel.common import eventlog
 from carousel.config import LibraryConfig, RestConfig, Site
 from carousel.errors import BadInput, Forbidden
 from carousel.net.ports import free_port
 from carousel.protocol.tape import Read, Recall, TakeBack, TapeHello, TapeReport
-from carousel.storage.client import StorageClient
-from carousel.tape import conditions, logs
+from carousel.tape import logs
 from carousel.tape.gateway import gateway, record, turns
 from carousel.tape.rest import rehearsal, schema, server
 from carousel.tape.rest.dialects import DIALECTS
+from carousel.tape.simulator import conditions
+from carousel.transfer.client import StorageClient
 from tests.support.gateways import (
     COSTS,
     LARGE,

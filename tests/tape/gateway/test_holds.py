@@ -17,12 +17,12 @@ from carousel.errors import Forbidden
 from carousel.net.ports import free_port
 from carousel.protocol.tape import Recall, TakeBack, TapeReport
 from carousel.site import init
-from carousel.tape import conditions
 from carousel.tape.gateway import turns
 from carousel.tape.gateway.adapter import Refused, ReplyLost
 from carousel.tape.gateway.record import Record
 from carousel.tape.rest import rehearsal
 from carousel.tape.rest.adapter import RestAdapter
+from carousel.tape.simulator import conditions
 from tests.support.clusters import Shell
 from tests.support.expected_failures import known, need
 from tests.support.gateways import (

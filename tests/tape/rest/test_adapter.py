@@ -7,8 +7,8 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from carousel.config import RestConfig
-from carousel.storage.client import SourceBroke
 from carousel.tape.rest.adapter import RestAdapter
+from carousel.transfer.wire import SourceBroke
 from tests.support.doors import PERCENTS, UNQUOTED, door
 from tests.support.sites import make_site
 from tests.support.tape import site_tls

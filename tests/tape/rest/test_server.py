@@ -7,9 +7,9 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
+from carousel.common.eventlog import EventLog
 from carousel.config import LibraryConfig, RestConfig
 from carousel.errors import BadInput, Forbidden, Unavailable
-from carousel.eventlog import EventLog
 from carousel.net.ports import free_port
 from carousel.tape.gateway import check
 from carousel.tape.rest import schema, server

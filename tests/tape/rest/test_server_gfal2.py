@@ -9,13 +9,13 @@ from pathlib import Path
 import pyarrow as pa
 import pytest
 
+from carousel.common.eventlog import EventLog
 from carousel.config import LibraryConfig
-from carousel.eventlog import EventLog
 from carousel.net.ports import free_port
-from carousel.tape import recipe, synthetic
 from carousel.tape.rest import server
 from carousel.tape.rest.dialects import DIALECTS
 from carousel.tape.rest.site import TapeSite
+from carousel.tape.simulator import recipe, synthetic
 from tests.support.sites import make_site
 from tests.support.tape import site_tls
 

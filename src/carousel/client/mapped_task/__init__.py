@@ -6,7 +6,6 @@ be able to import it, to say that the versions differ.
 
 import contextlib
 import functools
-import inspect
 import io
 import os
 import pickle
@@ -19,7 +18,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from . import fingerprints, library_settings
+from . import fingerprints, library_settings, optional_inputs
 from .reader import KNOWN_CLASSES, Reader
 from .reducers import cannot_be_imported
 from .stand_ins import USES
@@ -78,24 +77,8 @@ def _write_result(task: Any, make: Callable[[Any], Any]) -> None:
 
 def _call(task: Any) -> Any:
     function = _load(task.sent, task.output / "stand-ins.txt")
-    if len(task.inputs) > 1:
-        _check_parameters(function, len(task.inputs))
-    return function(*task.inputs, **task.columns)
-
-
-def _check_parameters(function: Any, inputs: int) -> None:
-    """End the process if a further input would go to a parameter that has a default."""
-    try:
-        parameters = [*inspect.signature(function).parameters.values()]
-    except ValueError:  # a function in C need not tell
-        return
-    for it in parameters[1:inputs]:
-        if it.default is not it.empty and it.kind is not it.KEYWORD_ONLY:
-            sys.exit(
-                f"this task has {inputs} inputs, and the optional parameter `{it.name}` would get "
-                "one, which might pass for done unread. Write `*paths` for all the inputs, or give "
-                "each a parameter with no default"
-            )
+    with optional_inputs.refused(function, task.inputs):
+        return function(*task.inputs, **task.columns)
 
 
 def _check_modules(task: Any, make: Callable[[Any], Any]) -> None:

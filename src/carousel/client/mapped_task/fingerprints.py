@@ -144,8 +144,8 @@ class Fingerprints:
             for name, it in vars(kind).items()
             if not (name[0] == name[-1] == "_" or name == "_abc_impl") or type(it) is FunctionType
         }
-        heirs: list[type] = type.__subclasses__(kind) if self._with_subclasses else []
-        return [kind.__qualname__, kind.__bases__, body, sorted(it.__name__ for it in heirs)]
+        subclasses: list[type] = type.__subclasses__(kind) if self._with_subclasses else []
+        return [kind.__qualname__, kind.__bases__, body, sorted(it.__name__ for it in subclasses)]
 
     def _portable(self, text: str) -> str:
         """A path beside a module, or in the working folder, rightly differs in a task."""

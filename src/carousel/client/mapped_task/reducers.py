@@ -76,6 +76,8 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return functools.cached_property, (value.func,), {"attrname": value.attrname}
         if kind is WeakKeyDictionary:  # `singledispatch` has one
             return WeakKeyDictionary, (), None, None, iter([*value.items()])
+        if self.is_result and kind is getattr(sys.modules.get("xarray"), "Variable", None):
+            value.load()  # or it would point at an input, which is gone when the task has ended
         if cannot_be_imported(kind):
             return NotImplemented if kind in self.dispatch_table else _reduce_object(value)
         if _has_no_state(value) and (name := self._sentinel_name(value)):

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from itertools import chain, islice
 from typing import Any
 
+from carousel.common.units import count, size
 from carousel.core.blocks import kinds
 from carousel.core.blocks.block import MAX_BLOCKERS, Block
 from carousel.core.blocks.look import Look, Observed
@@ -15,7 +16,6 @@ from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.blame import BREAKER_TASKS, QUICK_PROBES
 from carousel.core.tasks.verdicts import CampaignState
 from carousel.protocol import excuses
-from carousel.units import count, size
 
 TELLING_TASKS = BREAKER_TASKS + QUICK_PROBES  # fewer failing ones may be a run of bad files
 PROMISING_FACTOR = 2  # times the longest failure: a probe that runs so long may well be sound

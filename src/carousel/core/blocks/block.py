@@ -7,10 +7,10 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
+from carousel.common.units import count, duration, size
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.protocol.alarms import Alarm, AlarmKind
 from carousel.protocol.status import CampaignState, Limiter, Why
-from carousel.units import count, duration, size
 
 MAX_BLOCKERS = 20
 MAX_IN_A_MESSAGE = 5

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator
 
+from carousel.common.units import size
 from carousel.core.blocks import kinds
 from carousel.core.blocks.block import Block
 from carousel.core.blocks.look import Look
@@ -14,7 +15,6 @@ from carousel.core.outputs.deletion import ways_to_room
 from carousel.core.parts import Parts
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.protocol.storage import ROW_BYTES
-from carousel.units import size
 
 
 def by_steps(look: Look, queue: TaskQueue) -> Block | None:
@@ -63,7 +63,7 @@ def too_small(look: Look, queue: TaskQueue) -> Block | None:
     if need_bytes <= quota:  # it waits for the room that is kept for a step yet to be submitted
         return None
     need_bytes *= 1.01  # it is shown rounded to three figures
-    leftovers, example = of.production.leftovers(parent) if parent in producing else (0, "")
+    leftovers, example = of.step_manager.leftovers(parent) if parent in producing else (0, "")
     return kinds.QUOTA_TOO_SMALL(
         queue.campaign.name,
         group=name,
@@ -98,7 +98,7 @@ def _may_free_room(look: Look, root: Campaign) -> bool:
     for member in (*root.family, *(step for step, _ in live_readers(root))):
         if member.ended:
             continue
-        queue, reader = of.queues.all[member.id], of.production.readers.get(member.id)
+        queue, reader = of.queues.all[member.id], of.step_manager.readers.get(member.id)
         if queue.runs or stalls.working(queue):  # removals come a little after commits
             return True
         if room.room_to_start(member) <= 0:
@@ -127,13 +127,13 @@ def _more_bytes(of: Parts, root: Campaign, name: str, inputs: float = 0) -> Iter
     if to_come and of.group_room.group_of(root) == name:
         yield (at_once + 1) * _output_bytes(root)
     for step in steps:
-        gathered = 0 if step.ended else of.production.readers[step.id].former.gathered
+        gathered = 0 if step.ended else of.step_manager.readers[step.id].builder.gathered
         yield from _more_bytes(of, step, name, (to_come + gathered) * step.facts.growing)
 
 
 def _may_all_stay(of: Parts, root: Campaign, name: str) -> bool:
     """Say whether its further outputs may wait for more than one task's inputs to gather."""
-    if of.production.leftovers(root)[0] or of.group_room.is_refused(root):
+    if of.step_manager.leftovers(root)[0] or of.group_room.is_refused(root):
         return True
     # After a redo, a step's tasks exist before their inputs, which come in any order.
     queues = [of.queues.all[it.id] for it, _ in live_readers(root) if not it.ended]

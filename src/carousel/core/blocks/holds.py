@@ -34,11 +34,11 @@ class Holds:
         self._held = {it: None for it in of.queues.on_tape.values() if it.campaign.facts.on_hold}
         # Since when each campaign has been stopped by its held tasks, and its open tasks then.
         self._stopped: dict[TaskQueue, tuple[float, int]] = {}
-        self._next_at = self._stirred_at = -math.inf
+        self._next_at = self._dirty_at = -math.inf
 
     def review(self) -> None:
         """Call this at each round, and after each decision."""
-        self._stirred_at = self._context.now
+        self._dirty_at = self._context.now
         self._look()
 
     def _look(self) -> None:
@@ -63,7 +63,7 @@ class Holds:
             self._consider(Look(context, self._of), queue)
         later = [due_at for due_at in dues.values() if due_at > now]
         # A sharer counts as stopped only after a time, and no round may be left to notice that.
-        if dues and now < self._stirred_at + SETTLING_FACTOR * patience_s:
+        if dues and now < self._dirty_at + SETTLING_FACTOR * patience_s:
             later.append(now + patience_s)
         if later:
             context.timers.set(min(later), self._look)

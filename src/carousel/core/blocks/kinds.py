@@ -171,7 +171,7 @@ WORKERS_UNFIT = Lasting(
 
 # It lacks room for outputs.
 _MAKE_ROOM = ": delete or deliver outputs, add a node, or raise output_bytes in cluster.toml"
-CRAMPED = Kind(
+SHORT_OF_ROOM = Kind(
     "outputs",
     "the output of task {task}, {size_bytes:size} on {host}, waits for two storage nodes to have "
     "room for it[, as do {more:#other}][, and outputs that wait for a destination are kept to "

@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.common.units import duration
 from carousel.core.blocks import kinds
 from carousel.core.blocks.block import MAX_BLOCKERS, Block
 from carousel.core.blocks.look import Look
@@ -10,7 +11,6 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.recall.libraries import Library
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.protocol.alarms import Alarm
-from carousel.units import duration
 
 MAX_TASKS_SAMPLED = 4_096
 MAX_INPUTS_SAMPLED = 2**17

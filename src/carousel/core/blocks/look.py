@@ -29,8 +29,8 @@ class Look:
         self.context, self.catalog, self.now = context, context.catalog, context.now
         self.of, self.recall, self.gate = of, of.recall, of.dispatcher.gate
         self.queues, self.stalls = of.queues.all, of.figures.stalls
-        self.turnstile = of.entrance.turnstile
-        self.under_way = cache(self.turnstile.under_way)
+        self.group_limit = of.admissions.group_limit
+        self.under_way = cache(self.group_limit.under_way)
         self.cartridges_left = cache(of.recall.cartridges_left)
         self._by_pools: dict[frozenset[str], list[TaskQueue]] = {}
         self.stalls.observe()

@@ -109,7 +109,7 @@ def _on_hold(look: Look, queue: TaskQueue, behind: int | None) -> Block:
 
 def _queued(look: Look, queue: TaskQueue) -> Block | None:
     name, step = queue.campaign.name, queue.campaign.step
-    if look.turnstile.holds(queue):
+    if look.group_limit.holds(queue):
         group = look.catalog.site.groups.by_name[look.catalog.group_of(queue.campaign)]
         others = look.under_way(group.name)
         return kinds.GROUP_FULL(name, others, group=group.name, most=group.campaigns or 0)
@@ -136,7 +136,7 @@ _STARTS: list[Finder] = [
 _WITHOUT_TAPE = [
     *_FIRST,
     attempts.by_breaker,
-    outputs.by_cramped,
+    outputs.by_short_of_room,
     steps.by_shared_files,
     *_STARTS,
 ]
@@ -145,7 +145,7 @@ _WITH_TAPE = [
     steps.stopped_by_parent,
     attempts.by_breaker,
     attempts.by_held_tasks,
-    outputs.by_cramped,
+    outputs.by_short_of_room,
     reads.by_absent_nodes,
     *_STARTS,
     steps.by_busy_parent,

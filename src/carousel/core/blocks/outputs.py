@@ -26,7 +26,7 @@ def _by_limit(look: Look, queue: TaskQueue, limit: StartLimit) -> Block | None:
     name, root, context = queue.campaign.name, queue.campaign.root, look.context
     match limit:
         case StartLimit.SUPPLIER:
-            supplier = look.of.production.awaited_suppliers[root]
+            supplier = look.of.step_manager.awaited_suppliers[root]
             others = makers(look, supplier)
             return kinds.STEPS_SUPPLIER(
                 name, others, sure=False, supplier=supplier.name, blockers=[]
@@ -62,7 +62,7 @@ def undelivered(queue: TaskQueue) -> Block:
 
 
 def _by_steps(look: Look, queue: TaskQueue) -> Block:
-    name, root, production = queue.campaign.name, queue.campaign.root, look.of.production
+    name, root, production = queue.campaign.name, queue.campaign.root, look.of.step_manager
     if queue.runs and not any(root.facts.counts[TaskState.COMMITTED :]):
         return kinds.FIRST_OUTPUTS(name)
     readers, (leftovers, example) = readers_of(look, root), production.leftovers(root)
@@ -107,21 +107,21 @@ def by_group(look: Look, queue: TaskQueue) -> Block:
     )
 
 
-def by_cramped(look: Look, queue: TaskQueue) -> Block | None:
+def by_short_of_room(look: Look, queue: TaskQueue) -> Block | None:
     """Return a block if attempts wait for room to store, which sick steps may be keeping."""
     campaign = queue.campaign
-    cramped = [run for run in queue.cramped if run in queue.runs.get(run.task, ())]
-    if not cramped:
+    short_of_room = [run for run in queue.short_of_room if run in queue.runs.get(run.task, ())]
+    if not short_of_room:
         return None
-    run = max(cramped, key=queue.cramped.__getitem__)
+    run = max(short_of_room, key=queue.short_of_room.__getitem__)
     readers = readers_of(look, campaign.root) if passes_through(campaign.root) else []
-    return kinds.CRAMPED(
+    return kinds.SHORT_OF_ROOM(
         campaign.name,
         readers if any(keeps_outputs(it) or it.stalled for it in readers) else [],
         task=campaign.tasks.names[run.task],
-        size_bytes=queue.cramped[run],
+        size_bytes=queue.short_of_room[run],
         host=run.worker.host.name,
-        more=len(cramped) - 1 or None,
+        more=len(short_of_room) - 1 or None,
         drops=bool(campaign.destination and campaign.destination.drop),
         to_retry=[it.campaign.name for it in readers if keeps_outputs(it)],
         cures=_ways_to_room(look),

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
+from carousel.common.units import size
 from carousel.core.blocks import attempts, kinds, libraries
 from carousel.core.blocks.block import MAX_BLOCKERS, Block, Kind
 from carousel.core.blocks.look import Look
@@ -14,7 +15,6 @@ from carousel.core.peers.node import LiveNode
 from carousel.core.recall.report import Cause, Obstacle
 from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.protocol.tape import is_tranche
-from carousel.units import size
 
 MAX_NAMED = 3
 MAX_TIMED = 512  # open tasks, of a campaign that is in its last round

@@ -48,7 +48,7 @@ def has_work(queue: TaskQueue) -> bool:
 def only_waits_to_store(queue: TaskQueue) -> bool:
     """Say whether all its attempts that have started wait for room for their outputs."""
     runs = (run for runs in queue.runs.values() for run in runs if run.started != NOT_STARTED)
-    return bool(queue.cramped) and all(run in queue.cramped for run in runs)
+    return bool(queue.short_of_room) and all(run in queue.short_of_room for run in runs)
 
 
 class Stalls:
@@ -57,6 +57,7 @@ class Stalls:
         unfinished = context.catalog.unfinished
         self._commits = {n: Pulse(_committed(c), context.now) for n, c in unfinished.items()}
         self._reads, self._observed_until = Pulse(0, context.now), context.now
+        self._drives_are_stopped = context.catalog.site.drive_limit == 0
         self._listed = {  # by open campaign: how many tasks it has, and with those that wait
             n: (c.tasks.count, c.listed) for n, c in unfinished.items() if c.facts.declared.patterns
         }
@@ -84,6 +85,11 @@ class Stalls:
                 tasks, listed = self._listed.get(campaign.id, (0, 0))
                 is_new = campaign.facts.counts[TaskState.OPEN] <= campaign.tasks.count - tasks
                 is_new &= tasks == listed or isinstance(record, r.TasksAdded)
+            case r.Limited():
+                if self._drives_are_stopped:  # tape's silence until now was the operator's wish
+                    self._reads.at = self._context.now
+                self._drives_are_stopped = record.drives == 0
+                return
             case _:
                 return
         if campaign.ended:
@@ -183,7 +189,7 @@ class Stalls:
         if queue.failing or not queue.runs:
             return False
         if only_waits_to_store(queue):
-            since = max(run.cramped_since for run in queue.cramped)
+            since = max(run.short_of_room_since for run in queue.short_of_room)
             if self._context.now - since > self._context.durations.stall_s:
                 return False
         # Attempts that begin again and again, and never commit, are each young.

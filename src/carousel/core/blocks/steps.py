@@ -7,6 +7,7 @@ from typing import Any
 
 import numpy as np
 
+from carousel.common.units import count
 from carousel.core.blocks import group_limit, kinds
 from carousel.core.blocks.block import Block
 from carousel.core.blocks.look import Look
@@ -17,18 +18,17 @@ from carousel.core.catalog.claims import live_readers, unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.steps.reader import Reader
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.units import count
 
 MAX_PATTERNS_SHOWN = 5
 
 
 def by_parent(look: Look, queue: TaskQueue) -> Block:
     """Return the block of a step that is neither stopped nor short of slots."""
-    campaign, reader = queue.campaign, look.of.production.readers[queue.id]
+    campaign, reader = queue.campaign, look.of.step_manager.readers[queue.id]
     name, parent = campaign.name, reader.step.parent
     if reader.listings.trouble:
         return kinds.LISTING_FAILS(name, trouble=reader.listings.trouble)
-    if reader.feeder.out_of_reach and not queue.runs:
+    if reader.step_queue.out_of_reach and not queue.runs:
         return kinds.OUTPUTS_AWAY(name, parent=parent.name)
     hold = _hold(look, reader)
     if hold and hold.sure:
@@ -45,7 +45,7 @@ def by_parent(look: Look, queue: TaskQueue) -> Block:
     if hold:
         why = hold.why()
         block.besides(kinds.NOTE(name, text=f"{why.message}: `{why.commands[0]}`"))
-    elif gathered := reader.former.gathered:
+    elif gathered := reader.builder.gathered:
         block.besides(kinds.GATHERING(name, outputs=gathered))
     held = sum(campaign.facts.counts[TaskState.HELD : TaskState.ABANDONED])
     return block.besides(kinds.OWN_TASKS_HELD(name, tasks=held) if held else None)
@@ -53,7 +53,7 @@ def by_parent(look: Look, queue: TaskQueue) -> Block:
 
 def stopped_by_parent(look: Look, queue: TaskQueue) -> Block | None:
     """Return a block for a step that reads tape, and can do nothing with its files."""
-    campaign, reader = queue.campaign, look.of.production.readers.get(queue.id)
+    campaign, reader = queue.campaign, look.of.step_manager.readers.get(queue.id)
     if not (reader and reader.follower) or queue.runs or queue.failing:
         return None
     if unfinished_supplier(campaign):
@@ -71,7 +71,7 @@ def stopped_by_parent(look: Look, queue: TaskQueue) -> Block | None:
             return hold
         block = hold or for_its_owner(campaign)  # its open tasks may run until `holds.py` decides
         return replace(block, kind=replace(block.kind, state=None), sure=True)
-    if reader.listings.trouble or reader.feeder.lacks_shared or reader.feeder.out_of_reach:
+    if reader.listings.trouble or reader.step_queue.lacks_shared or reader.step_queue.out_of_reach:
         return by_shared_files(look, queue) or by_parent(look, queue)
     is_starved = queue.parent_is_sick and queue.slots and not queue.ready_tasks()
     return behind(look, queue, reader.step.parent) if is_starved else None
@@ -87,8 +87,8 @@ def by_busy_parent(look: Look, queue: TaskQueue) -> Block | None:
 
 def behind(look: Look, queue: TaskQueue, parent: Campaign) -> Block:
     others = makers(look, parent) or [look.queues[it.id] for it in parent.family]
-    reader = look.of.production.readers.get(queue.id)
-    if reader and reader.former.matches.unmatched and not queue.campaign.ended:
+    reader = look.of.step_manager.readers.get(queue.id)
+    if reader and reader.builder.matches.unmatched and not queue.campaign.ended:
         figures = _of_patterns(reader)
         return kinds.PATTERN_AWAITED(queue.campaign.name, others, blockers=[parent.name], **figures)
     return kinds.PARENT(queue.campaign.name, others, parent=parent.name, blockers=[parent.name])
@@ -123,25 +123,25 @@ def for_its_owner(step: Campaign) -> Block:
 
 def for_lacking_inputs(look: Look, queue: TaskQueue) -> Block:
     """Return the block of a step that has stopped for tasks whose inputs are gone or unsuited."""
-    reader = look.of.production.readers.get(queue.id)
+    reader = look.of.step_manager.readers.get(queue.id)
     return replace((reader and _hold(look, reader)) or for_its_owner(queue.campaign), sure=True)
 
 
 def earlier_cuts(look: Look, queue: TaskQueue) -> Block | None:
     """Return a note for a step that has ended, if release 0.5.0 cut a group with no limit."""
-    reader = look.of.production.readers.get(queue.id)
-    return kinds.EARLIER_CUTS("") if reader and reader.former.was_cut_unasked else None
+    reader = look.of.step_manager.readers.get(queue.id)
+    return kinds.EARLIER_CUTS("") if reader and reader.builder.was_cut_unasked else None
 
 
 def by_shared_files(look: Look, queue: TaskQueue) -> Block | None:
-    reader = look.of.production.readers.get(queue.id)
-    if reader and queue.open_tasks and reader.feeder.lacks_shared:
+    reader = look.of.step_manager.readers.get(queue.id)
+    if reader and queue.open_tasks and reader.step_queue.lacks_shared:
         return _for_shared_files(look, reader)
     return None
 
 
 def _for_shared_files(look: Look, reader: Reader) -> Block:
-    name, shared, queue = reader.campaign.name, reader.feeder.shared, reader.queue
+    name, shared, queue = reader.campaign.name, reader.step_queue.shared, reader.queue
     sure = bool(queue.open_tasks) and not queue.runs
     if shared is None:
         return kinds.NO_SUPPLIER(name, sure=sure)
@@ -178,12 +178,12 @@ def _taking_up(supplier: Campaign) -> Iterator[str]:
 
 
 def _of_patterns(reader: Reader) -> dict[str, Any]:
-    patterns = reader.former.matches.unmatched[:MAX_PATTERNS_SHOWN]
+    patterns = reader.builder.matches.unmatched[:MAX_PATTERNS_SHOWN]
     return {
         "parent": reader.step.parent.name,
         "patterns": " or ".join(map(repr, patterns)),
         "options": shlex.join(f"--optional-files={it}" for it in patterns),
-        "for_room": not reader.former.matches.parent_has_ended,
+        "for_room": not reader.builder.matches.parent_has_ended,
     }
 
 
@@ -192,22 +192,22 @@ def _hold(look: Look, reader: Reader) -> Block | None:
 
     Such a hold is derived and never stored, so it ends as soon as its cause does.
     """
-    former, name, parent = reader.former, reader.campaign.name, reader.step.parent
+    builder, name, parent = reader.builder, reader.campaign.name, reader.step.parent
     most = reader.selection.most_files
     if held := group_limit.too_small(look, reader.queue):
         return held
-    if former.matches.unmatched:
-        sure = reader.starved and (former.matches.parent_has_ended or former.lacks_room)
+    if builder.matches.unmatched:
+        sure = reader.starved and (builder.matches.parent_has_ended or builder.lacks_room)
         return kinds.PATTERN_UNMATCHED(name, sure=sure, **_of_patterns(reader))
-    if former.oversized:
-        example = former.oversized_example()
+    if builder.oversized:
+        example = builder.oversized_example()
         groups = f"the group of {example!r}" if example else "its group"
-        if former.oversized > 1:
-            groups = f"each of {count(former.oversized, 'group')}, such as that of {example!r},"
-        sure = (former.has_all or former.lacks_room) and reader.starved
+        if builder.oversized > 1:
+            groups = f"each of {count(builder.oversized, 'group')}, such as that of {example!r},"
+        sure = (builder.has_all or builder.lacks_room) and reader.starved
         kind = kinds.TOO_FEW_ROUNDS if reader.selection.reading.reduce else kinds.GROUP_TOO_WIDE
         return kind(name, sure=sure, groups=groups, most=most, parent=parent.name)
-    if former.may_cut or not former.lacks_room or not former.gathered:
+    if builder.may_cut or not builder.lacks_room or not builder.gathered:
         return None
     drops = parent.destination and parent.destination.drop
     ways = {"--no-intermediate": parent.spec.intermediate, "--no-drop": drops}
@@ -216,7 +216,7 @@ def _hold(look: Look, reader: Reader) -> Block | None:
         name,
         sure=reader.starved,
         for_room=True,
-        outputs=former.gathered,
+        outputs=builder.gathered,
         parent=parent.name,
         keep=keep,
         most=most,

@@ -163,7 +163,7 @@ class Waits:
     def _is_refused(self, queue: TaskQueue) -> bool:
         """Return whether outputs with files in their way at the destination have stopped it."""
         look, root = self._look, queue.campaign.root
-        if not look.of.production.holds_back(root) or self._stalls.working(queue):
+        if not look.of.step_manager.holds_back(root) or self._stalls.working(queue):
             return False
         is_refused = any(map(look.context.is_refused, root.family))
         return is_refused and self.is_whole and not self._may_gain_output_room(queue)
@@ -188,7 +188,7 @@ class Waits:
         of, campaign = self._look.of, queue.campaign
         if queue.open_tasks or campaign.waiting_tasks:
             return False
-        reader = of.production.readers.get(queue.id)
+        reader = of.step_manager.readers.get(queue.id)
         owes_a_sweep = campaign.reads_tape and of.preemption.owes_a_sweep(queue)
         return not owes_a_sweep and (not reader or reader.starved)
 

@@ -1,10 +1,10 @@
 """Commands that change the cap, or add a pool, while campaigns run."""
 
+from carousel.common.units import size
 from carousel.core.catalog import records as r
 from carousel.core.context import Context, Scheduling
 from carousel.errors import Conflict
 from carousel.protocol import commands as c
-from carousel.units import size
 
 Change = tuple[str, list[r.Record]]  # how things will stand, and the records that it takes
 

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from carousel.common.units import count, duration, size
 from carousel.core.campaigns import capacity, outdated, trials
 from carousel.core.campaigns.intake import Intake
 from carousel.core.campaigns.redo import Redos
@@ -18,16 +19,15 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.ties import head_of
 from carousel.core.catalog.trials import awaits_approval
 from carousel.core.context import Context, Scheduling
-from carousel.core.outputs.collection import collect
-from carousel.core.outputs.delivery import Deliveries
-from carousel.core.outputs.redirect import accept_outputs, change_destination
+from carousel.core.outputs.delivery.collection import collect
+from carousel.core.outputs.delivery.manager import Deliveries
+from carousel.core.outputs.delivery.redirect import accept_outputs, change_destination
 from carousel.core.outputs.room import review_drain
 from carousel.core.steps.removals import foresee
 from carousel.errors import BadInput, Conflict, NotFound
 from carousel.protocol import commands as c
 from carousel.protocol import levels, shell
 from carousel.protocol.commands import Outcome
-from carousel.units import count, duration, size
 
 Tasks = NDArray[np.int32]
 

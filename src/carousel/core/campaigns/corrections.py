@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.common.units import count, size
 from carousel.core.campaigns.intake import Intake
 from carousel.core.campaigns.outdated import OutdatedOutputs, corrected_inputs
 from carousel.core.catalog import records as r
@@ -24,7 +25,6 @@ from carousel.core.peers.shares import targets
 from carousel.core.steps import cascade
 from carousel.errors import NoRoom
 from carousel.protocol.commands import Outcome
-from carousel.units import count, size
 
 Tasks = NDArray[np.int32]
 
@@ -103,7 +103,7 @@ class Corrections:
             state = campaign.state[tasks]
             unfinished = tasks[(state <= TaskState.DEFERRED) & bool(campaign.unfinished)]
             committed = int(np.count_nonzero(state == TaskState.COMMITTED))
-            found.append(_Readers(campaign, unfinished, committed))
+            found.append(_Readers(campaign, unfinished, 0 if campaign.is_download else committed))
         return found
 
     def _steps_sharing(self, batch: FileBatch) -> list[Campaign]:

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 from functools import partial
 
+from carousel.common.units import count
 from carousel.core.campaigns.intake import Intake
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
@@ -10,7 +11,6 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context, Scheduling
 from carousel.errors import CarouselError
 from carousel.protocol.commands import Outcome
-from carousel.units import count
 
 
 @dataclass(slots=True)

@@ -15,7 +15,7 @@ from carousel.core.plan.demand import distinct
 from carousel.core.recall.guarded import Lack
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.report import Cause
-from carousel.core.recall.steering.entrance import PromisingEntrance
+from carousel.core.recall.steering.campaign_admission import PromisingAdmissions
 from carousel.core.recall.steering.needs import Need, Party
 from carousel.core.recall.steering.room import FEW_READERS, STALLED
 from carousel.core.recall.steering.steering import Steering
@@ -90,7 +90,7 @@ class SteeringHoldups(Holdups):
     def __init__(
         self,
         catalog: Catalog,
-        parts: tuple[TaskQueues, Steering, Replanner[PromisingEntrance]],
+        parts: tuple[TaskQueues, Steering, Replanner[PromisingAdmissions]],
         workforce: Workforce,
         dispatcher: Dispatcher,
     ) -> None:
@@ -103,7 +103,7 @@ class SteeringHoldups(Holdups):
         return len(self._steering.turns.sleeping)
 
     def find(self) -> tuple[set[int], set[int]]:
-        barring, cramped = set(self._replanner.keeping_out()), list[Need]()
+        barring, short_of_room = set(self._replanner.keeping_out()), list[Need]()
         laden, barred = set[Party](), dict[int, Need]()
         for need in islice(self._steering.turns.sleeping, MAX_WAITERS):
             if not (need.refusal and self._is_hungry(need)):
@@ -113,19 +113,19 @@ class SteeringHoldups(Holdups):
                 laden.add(need.party)
                 barring.update(it.queue.id for it in self._room.standing_kin(need))
             elif other is need:
-                cramped += [need] * (cause is not Cause.LIBRARY)
+                short_of_room += [need] * (cause is not Cause.LIBRARY)
             elif other.is_live and (cause is Cause.SHARER or self.stands(other.queue)):
                 barring.update([other.queue.id] * self._gains(need, other))
                 barred[need.queue.id] = need
         barring.update(self._standing_sharers(barred))
-        if not cramped or self._steering.lack is Lack.NOTHING:
+        if not short_of_room or self._steering.lack is Lack.NOTHING:
             return barring, set()
         holders = self._room.busy | self._steering.books.linked
         idle = {
             need.queue.id: size_bytes
             for need in holders
             if need.is_live and (size_bytes := self.idle_bytes(need.queue))
-            if any(self._gains(waiter, need) for waiter in cramped)
+            if any(self._gains(waiter, need) for waiter in short_of_room)
         }
         is_harmful = sum(idle.values()) > HARMLESS_FRACTION * self._steering.scale.cap_bytes
         return barring, set(idle) if is_harmful or self._steering.quiet else set()

@@ -7,6 +7,7 @@ from functools import partial
 import numpy as np
 from msgspec.structs import replace
 
+from carousel.common.units import count
 from carousel.core.campaigns import settings
 from carousel.core.campaigns.signer import Signature, Signer
 from carousel.core.catalog import records as r
@@ -15,10 +16,9 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.catalog.ties import raw_steps_from
 from carousel.core.context import Context, Scheduling
-from carousel.core.recall.entrance import is_in_part
+from carousel.core.recall.campaign_admission import is_in_part
 from carousel.errors import BadInput, CarouselError, Conflict
 from carousel.protocol.commands import Outcome
-from carousel.units import count
 
 Declaration = tuple[r.Declared, TaskBatch]
 

@@ -12,6 +12,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.common.units import count
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import among
 from carousel.core.catalog.campaign import Campaign
@@ -23,7 +24,6 @@ from carousel.core.outputs.deletion import scope
 from carousel.core.steps import shared_files
 from carousel.errors import Conflict
 from carousel.protocol.alarms import Alarm
-from carousel.units import count
 
 Ids = NDArray[np.int32]
 Pairs = tuple[Ids, Ids]  # tasks, and a file for each
@@ -40,6 +40,8 @@ def corrected_inputs(catalog: Catalog, campaign: Campaign) -> Pairs:
 
 def outdated(catalog: Catalog, campaign: Campaign) -> Pairs:
     """Return the committed tasks that read a file which has since changed, and those files."""
+    if campaign.is_download:  # it has no outputs, and the next `get` checks what it has fetched
+        return np.zeros(0, np.int32), np.zeros(0, np.int32)
     tasks, files = corrected_inputs(catalog, campaign)
     before = campaign.attempt[tasks] < catalog.files.corrected[files]
     tasks, files = tasks[before], files[before]
@@ -162,7 +164,8 @@ class OutdatedOutputs:
 
     def mark(self, reader: Campaign) -> None:
         """Record that this campaign has committed a task on a file that has changed."""
-        if (root := head_of(reader)).id not in self._catalog.site.outdated_roots:
+        root = head_of(reader)
+        if not (root.is_download or root.id in self._catalog.site.outdated_roots):
             self._context.record(r.OutdatedMarked(self._context.now, root.id, True))
 
     def applied(self, record: r.Record) -> None:

@@ -8,7 +8,7 @@ from carousel.core.campaigns.holdups import Holdups
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context
-from carousel.core.recall.entrance import Entrance
+from carousel.core.recall.campaign_admission import CampaignAdmission
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.visits import Visits
 from carousel.core.tasks.attempts import TaskQueue
@@ -22,10 +22,10 @@ class Preemption:
         self,
         context: Context,
         parts: tuple[Buffer, TaskQueues, Visits, Guarded],
-        entrance: Entrance,
+        admissions: CampaignAdmission,
         holdups: Holdups,
     ) -> None:
-        self._context, self._entrance, self._holdups = context, entrance, holdups
+        self._context, self._admissions, self._holdups = context, admissions, holdups
         self._buffer, self._queues, self._visits, self._admission = parts
         self._away_s: dict[int, float] = {}  # how long each stayed away last time
         self._back_at: dict[int, float] = {}
@@ -60,7 +60,7 @@ class Preemption:
     def swept(self, queue: TaskQueue) -> bool:
         """Tasks get one later sweep. Those that fail in it too wait for their owner."""
         is_barred = queue.campaign.facts.swept or queue.campaign.on_trial
-        return is_barred and queue.id not in self._entrance.retried
+        return is_barred and queue.id not in self._admissions.retried
 
     def owes_a_sweep(self, queue: TaskQueue) -> bool:
         """Say whether it has deferred tasks that will run unasked."""
@@ -101,7 +101,7 @@ class Preemption:
         due = not (early and tape_is_wanted())
         if facts.phase == Phase.ASIDE:
             able = bool(queue.slots) and not facts.paused and self._holdups.may_store(queue)
-            self._entrance.set_returning(queue, due and able)
+            self._admissions.set_returning(queue, due and able)
         elif queue.live and facts.counts[TaskState.DEFERRED] and due:
             self._consider_later_sweep(queue)
 
@@ -115,7 +115,7 @@ class Preemption:
             return
         earlier = self._sweeping.get(queue.id, self._inherited)
         if not self._holdups.is_sweeping(earlier):
-            self._entrance.sweep_again(queue)
+            self._admissions.sweep_again(queue)
 
     def fill_s(self) -> float:
         """Return how long the drives take to fill the buffer, but at least a stall's time."""

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.common.units import count
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import gone
 from carousel.core.catalog.records import Phase, TaskState
@@ -16,7 +17,6 @@ from carousel.core.steps.cascade import spent
 from carousel.core.steps.shared_files import outdated
 from carousel.errors import Conflict
 from carousel.protocol.commands import Redo
-from carousel.units import count
 
 Tasks = NDArray[np.int32]
 Flags = NDArray[np.bool_]

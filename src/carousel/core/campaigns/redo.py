@@ -24,6 +24,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from carousel.common.units import count, duration, size
 from carousel.core.campaigns import reach, revisions
 from carousel.core.campaigns.intake import Intake
 from carousel.core.campaigns.reach import DeadEnd, Part, Tasks
@@ -38,13 +39,12 @@ from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.ties import head_of, raw_steps_from
 from carousel.core.context import Context, Scheduling
-from carousel.core.outputs.redirect import redo_warning
+from carousel.core.outputs.delivery.redirect import redo_warning
 from carousel.core.steps import cascade, raw
 from carousel.core.steps.shared_files import only_gone, outdated
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import shell
 from carousel.protocol.commands import SUPPLY, CampaignSpec, Outcome, Redo
-from carousel.units import count, duration, size
 
 Named = Mapping[int, Tasks]  # by campaign: its ids of the tasks that a command names
 
@@ -163,7 +163,7 @@ class Redos:
             return np.zeros(0, np.int32)
         return cascade.reopened(step, step.versions.keys(step, named[step.id]))
 
-    def sequel(self, supplier: str) -> Redo | None:
+    def follow_up(self, supplier: str) -> Redo | None:
         """Return the redo that follows a supplier's, and remakes the step's inputs from tape."""
         step = self._catalog.campaign(supplier).root.supplies
         if not step or cascade.spent(step):
@@ -173,18 +173,18 @@ class Redos:
         name = next(x for x in names if x not in taken and x not in self._catalog.campaign_ids)
         return Redo(campaign=step.name, name=name, missing_inputs=True)
 
-    def needs_its_sequel(self, redo: Redo) -> bool:
+    def needs_its_follow_up(self, redo: Redo) -> bool:
         """Unless the step's outputs are bad, that must be possible before they are given up."""
         supplier = self._catalog.campaign(redo.campaign).root
         return redo.revision is None and not outdated(self._catalog, supplier).any()
 
-    def foresee_sequel(
-        self, sequel: Redo, parts: Sequence[Part], with_others: bool = False
+    def foresee_follow_up(
+        self, follow_up: Redo, parts: Sequence[Part], with_others: bool = False
     ) -> Iterator[Part | None]:
         """Select what it will remake for these parts of the supplier's redo. `with_others` adds
         the inputs that the step lacks already.
         """
-        step = self._catalog.campaign(sequel.campaign)
+        step = self._catalog.campaign(follow_up.campaign)
         seeds = [
             seed
             for root, keys in self._seeds(parts)

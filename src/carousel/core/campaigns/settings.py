@@ -6,11 +6,12 @@ from typing import Any, TypeVar
 
 from msgspec.structs import asdict, replace
 
+from carousel.common.units import duration, size
 from carousel.core.campaigns.revisions import recipe, shares_revision
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
-from carousel.core.outputs.redirect import deliver_again
+from carousel.core.outputs.delivery.redirect import deliver_again
 from carousel.errors import BadInput, Conflict
 from carousel.protocol import excuses, requirements
 from carousel.protocol.commands import (
@@ -22,7 +23,6 @@ from carousel.protocol.commands import (
     is_external,
 )
 from carousel.protocol.sizes import encoded_bytes, require_sendable, require_small
-from carousel.units import duration, size
 
 T = TypeVar("T")
 # These say how a worker runs a command, by the names that a campaign's file has for them.

@@ -5,15 +5,15 @@ from itertools import count
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel import units
+from carousel.common import units
 from carousel.core.campaigns.redo import Redos
 from carousel.core.catalog import records as r
 from carousel.core.catalog import trials
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.context import Context, Scheduling
-from carousel.core.outputs.redirect import change_destination
-from carousel.core.recall.entrance import has_claims
+from carousel.core.outputs.delivery.redirect import change_destination
+from carousel.core.recall.campaign_admission import has_claims
 from carousel.errors import Conflict
 from carousel.protocol.commands import DestinationChange, Redo
 

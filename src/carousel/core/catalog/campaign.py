@@ -143,17 +143,17 @@ class Facts(msgspec.Struct, weakref=True):
 
 
 class Campaign:
-    """Only the catalog writes here. Keep none of its arrays: growth and shelving replace them."""
+    """Only the catalog writes here. Keep none of its arrays: growth and paging replace them."""
 
     __slots__ = (
         "__dict__",
         "id",
         "is_packed",
-        "keeper",
         "label",
         "name",
+        "pager",
     )  # all that a sealed one has
-    keeper: Any  # these two are a `Shelved` one's
+    pager: Any  # these two are a `PagedOut` one's
     label: Any
     sealed = False
     _delivered_and_valid: int | None = None
@@ -340,7 +340,7 @@ class Campaign:
         """Hint at these tasks' rows. If each has one input, return those for further hints."""
         inputs = self._input_at if self.single else self._offset_at
         if not (isinstance(inputs, memoryview) and isinstance(self.holders, np.ndarray)):
-            return []  # it is shelved
+            return []  # it is paged out
         prefetch.rows(tasks, inputs, self.state_at, self.attempt_at, self.holders)
         return [inputs[task] for task in tasks] if self.single else []
 

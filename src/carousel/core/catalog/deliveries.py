@@ -5,13 +5,13 @@ from typing import Any
 
 import numpy as np
 
+from carousel.common.units import count
 from carousel.core.catalog import history, holds
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import NO_NODE, Campaign, Decision
 from carousel.core.catalog.records import TaskFlag
 from carousel.protocol.commands import Destination
 from carousel.protocol.location import place_of
-from carousel.units import count
 
 
 def change_destination(campaign: Campaign, new: Destination | None) -> None:

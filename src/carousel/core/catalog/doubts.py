@@ -7,11 +7,11 @@ until its owner redoes them, or excuses that failure with `may_fail`.
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.common.units import count
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.protocol import excuses
 from carousel.protocol.alarms import Alarm
-from carousel.units import count
 
 
 def _unexcused(campaign: Campaign) -> tuple[NDArray[np.int32], dict[str, int]]:

@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from carousel import units
+from carousel.common import units
 from carousel.core.catalog import mentions
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Decision

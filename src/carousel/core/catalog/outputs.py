@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from carousel import units
+from carousel.common import units
 from carousel.core.catalog import history
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import NO_NODE, Campaign

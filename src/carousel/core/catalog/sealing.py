@@ -1,9 +1,9 @@
 """Moves ended campaigns out of memory. It is no record: each coordinator does it for itself.
 
-An ended campaign is *shelved* for good: its columns and its task list are on the shelf. While a
-leader has nothing to do for it, it is also *sealed*: its facts are there too, and passes over the
-campaigns leave it out. A record that may change it unseals it first. Either way it stays the same
-object, and is read like any other.
+An ended campaign is *paged out* for good: its columns and its task list are in the cold store.
+While a leader has nothing to do for it, it is also *sealed*: its facts are there too, and passes
+over the campaigns leave it out. A record that may change it unseals it first. Either way it stays
+the same object, and is read like any other.
 """
 
 import sys
@@ -25,17 +25,17 @@ from numpy.typing import NDArray
 from carousel.core.catalog import columns, doubts
 from carousel.core.catalog.bulk import LARGE_ROWS, SEARCHED_INPUTS, among
 from carousel.core.catalog.campaign import Campaign, Facts
-from carousel.core.catalog.records import Phase, TaskState
-from carousel.core.catalog.shelf import Medium, Shelf, ShelvedColumn
-from carousel.core.catalog.shelved import (
+from carousel.core.catalog.cold_store import ColdStore, Medium, PagedOutColumn
+from carousel.core.catalog.paged_out import (
     FILE_ID,
     Label,
-    Shelved,
+    PagedOut,
     began_at,
     column_of,
-    shelve_list,
+    page_out_list,
     short_inputs,
 )
+from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.tally import ByHolders, Counts, OutputTally, tally_packed
 from carousel.protocol.commands import SUPPLIER_SUFFIX
 
@@ -75,7 +75,7 @@ def _is_final(facts: Facts) -> bool:
 
 
 def may_be_taken_in(facts: Facts) -> bool:
-    """Say whether a stored campaign with packed columns can go to the shelf unparsed."""
+    """Say whether a stored campaign with packed columns can go to the cold store unparsed."""
     return bool(facts.declared.enclosed) and _is_final(facts)
 
 
@@ -99,15 +99,15 @@ class Sealing:
     def __init__(self, medium: Callable[[], Medium], owner_of: Callable[[Campaign], Any]) -> None:
         self._owner_of = owner_of
         # The second has the inputs of all short lists, end to end, so that one search covers them.
-        self.shelf, self.short_lists = Shelf(medium()), Shelf(medium())
+        self.cold_store, self.short_lists = ColdStore(medium()), ColdStore(medium())
         self._short_firsts, self._short_ids = array("q"), array("i")
         self._listed_apart: dict[int, Campaign] = {}  # all other campaigns
         self._unparsed: list[Campaign] = []  # of those: from `take_in`, so that a start is quick
         self._unsealed: dict[int, Campaign] = {}
-        self._due: dict[int, Campaign] = {}  # they may be ready to be shelved or sealed
+        self._due: dict[int, Campaign] = {}  # they may be ready to be paged out or sealed
         self._copying: dict[int, tuple[Label, Iterator[int]]] = {}
         self._copied: dict[int, int] = {}  # of those: how many rows of the columns
-        self._tallies: dict[int, OutputTally] = {}  # of the rows that are on the shelf
+        self._tallies: dict[int, OutputTally] = {}  # of the rows that are in the cold store
         self._open = WeakValueDictionary[int, Facts]()  # so that nobody holds outdated facts
         self._latest, self._lock = deque[Facts](maxlen=OPEN_FACTS), medium().new_lock()
         self._keeping: defaultdict[Party, list[Campaign]] = defaultdict(list)  # the largest last
@@ -137,33 +137,33 @@ class Sealing:
         found = set(self._listed_apart)
         firsts, ids = np.array(self._short_firsts[:]), np.array(self._short_ids[:])
         count = self.short_lists.size_bytes // FILE_ID.itemsize
-        inputs = ShelvedColumn(self.short_lists, 0, count, FILE_ID)
+        inputs = PagedOutColumn(self.short_lists, 0, count, FILE_ID)
         for first in range(0, count if len(firsts) else 0, LARGE_ROWS):
             rows = first + np.flatnonzero(among(inputs[first : first + LARGE_ROWS], files))
             found.update(ids[np.unique(firsts.searchsorted(rows, "right") - 1)].tolist())
         return sorted(found)
 
-    def facts_of(self, campaign: Shelved) -> Facts:
+    def facts_of(self, campaign: PagedOut) -> Facts:
         with self._lock:
             if (facts := self._open.get(campaign.id)) is None:
-                stored = self.shelf.read(campaign.label.facts_at, campaign.label.facts_bytes)
+                stored = self.cold_store.read(campaign.label.facts_at, campaign.label.facts_bytes)
                 facts = self._open[campaign.id] = _decode_facts(stored)
                 self._latest.append(facts)
             return facts
 
-    def take_in(self, first: int, stored: Sequence[tuple[Facts, bytes]]) -> list[Shelved]:
-        """Make campaigns of these facts and columns, numbered from `first`, and shelve them in one
+    def take_in(self, first: int, stored: Sequence[tuple[Facts, bytes]]) -> list[PagedOut]:
+        """Make campaigns of these facts and columns, numbered from `first`, and page out all in one
         go. Most come sealed, and the others have yet to be `added`. It may raise OSError.
         """
         packed = [its for _, its in stored]
         encoded = [msgspec.msgpack.encode(facts) for facts, _ in stored]
         data = b"".join(packed + encoded)
-        self.shelf.write(at := self.shelf.allot(len(data)), data)
+        self.cold_store.write(at := self.cold_store.allot(len(data)), data)
         campaigns, facts_at = [], at + sum(map(len, packed))
         for number, ((facts, its), text) in enumerate(zip(stored, encoded, strict=True), first):
             label = Label(len(its) // columns.TASK_BYTES, at, 0, 0, facts_at, len(text))
             label.facts_room_bytes = label.facts_bytes
-            campaigns.append(Shelved(number, facts, self, label))
+            campaigns.append(PagedOut(number, facts, self, label))
             at, facts_at = at + len(its), facts_at + len(text)
         counts, sizes = tally_packed(packed, [round(it.mean_output_bytes) for it in campaigns])
         self.output_bytes.add(sizes, 1)
@@ -179,7 +179,7 @@ class Sealing:
         return campaigns
 
     def _put_columns(self, packed: bytes | bytearray) -> Label:
-        self.shelf.write(at := self.shelf.allot(len(packed)), packed)
+        self.cold_store.write(at := self.cold_store.allot(len(packed)), packed)
         return Label(len(packed) // columns.TASK_BYTES, at)
 
     def added(self, campaign: Campaign) -> None:
@@ -193,7 +193,7 @@ class Sealing:
 
     def unseal(self, campaign: Campaign) -> None:
         if campaign.sealed:
-            cast(Shelved, campaign).hold_facts()
+            cast(PagedOut, campaign).hold_facts()
             self._unsealed[campaign.id] = self._due[campaign.id] = campaign
             self._count_holders(campaign, tally := self._tally(campaign), -1)
             self._count(campaign, tally.counts.kept, -1)
@@ -223,13 +223,13 @@ class Sealing:
         return self.free_memory(rows) or bool(self._unparsed)
 
     def free_memory(self, rows: int = PORTION_ROWS) -> bool:
-        """Do the part of `advance` that shelves and seals."""
-        self.shelf.require_sound()
+        """Do the part of `advance` that pages out and seals."""
+        self.cold_store.require_sound()
         self.short_lists.require_sound()
         left = rows
         while self._due and left > 0:
             number, campaign = self._due.popitem()
-            if not (number in self._copying or campaign.sealed) and _may_be_shelved(campaign):
+            if not (number in self._copying or campaign.sealed) and _may_be_paged_out(campaign):
                 left -= CAMPAIGN_ROWS + min(campaign.tasks.count, MOST_RECOUNTED_TASKS)
                 with suppress(OSError):  # the disk is full, so it stays until it next changes
                     self._put_away(campaign, rows)
@@ -246,14 +246,14 @@ class Sealing:
 
     def _put_away(self, campaign: Campaign, rows: int) -> None:
         count, final = campaign.tasks.count, _is_alone_and_final(campaign)
-        if isinstance(campaign, Shelved):
+        if isinstance(campaign, PagedOut):
             tally = self._tally(campaign) if final else None
         elif campaign.is_packed and campaign.facts.declared.enclosed:
             tally = self._tally(campaign) if final else None
             self._add_short_list(campaign, label := self._put_columns(campaign.packed))
-            self._shelve(campaign, label, {})
+            self._page_out(campaign, label, {})
         else:
-            label = Label(count, self.shelf.allot(count * columns.TASK_BYTES))
+            label = Label(count, self.cold_store.allot(count * columns.TASK_BYTES))
             self._copying[campaign.id] = label, self._copy(campaign, label, rows)
             self._copied[campaign.id] = 0
             self._tallies[campaign.id] = OutputTally(campaign, slice(0))
@@ -262,7 +262,7 @@ class Sealing:
             self._seal(campaign, tally)
 
     def _copy(self, campaign: Campaign, label: Label, rows: int) -> Iterator[int]:
-        """Shelve it by parts. Meanwhile `recount` copies again the rows that change."""
+        """Page it out by parts. Meanwhile `recount` copies again the rows that change."""
         number, tasks, inputs = campaign.id, campaign.tasks, None
         for first in range(0, label.tasks, rows):
             self._copy_rows(campaign, label, part := slice(first, first + rows))
@@ -272,16 +272,16 @@ class Sealing:
         if len(tasks.inputs) <= SEARCHED_INPUTS:
             self._add_short_list(campaign, label)
             inputs = short_inputs(self, label)
-        kept = {"tasks": (yield from shelve_list(self.shelf, tasks, inputs))}
+        kept = {"tasks": (yield from page_out_list(self.cold_store, tasks, inputs))}
         kept |= {name: getattr(campaign, name) for name in _PAGES if not campaign.is_packed}
-        self._shelve(campaign, label, kept)
+        self._page_out(campaign, label, kept)
         self._due[number] = campaign
         if label.tasks <= MOST_RECOUNTED_TASKS:
             del self._tallies[number]
 
     def _copy_rows(self, campaign: Campaign, label: Label, rows: slice | NDArray[Any]) -> None:
         for name in columns.LAYOUT:
-            column_of(self.shelf, label, name)[rows] = getattr(campaign, name)[rows]
+            column_of(self.cold_store, label, name)[rows] = getattr(campaign, name)[rows]
 
     def _add_short_list(self, campaign: Campaign, label: Label) -> None:
         inputs = campaign.tasks.inputs
@@ -291,11 +291,11 @@ class Sealing:
         self._short_firsts.append(label.first_input)
         self._listed_apart.pop(campaign.id, None)
 
-    def _shelve(self, campaign: Campaign, label: Label, kept: dict[str, Any]) -> None:
+    def _page_out(self, campaign: Campaign, label: Label, kept: dict[str, Any]) -> None:
         """Threads may go on reading it meanwhile."""
         kept |= {name: getattr(campaign, name) for name in _LINKS} | {"sealed": False}
-        campaign.keeper, campaign.label, campaign.sealed = self, label, False
-        campaign.__class__ = Shelved
+        campaign.pager, campaign.label, campaign.sealed = self, label, False
+        campaign.__class__ = PagedOut
         campaign.__dict__ = kept
 
     def _seal(self, campaign: Campaign, tally: OutputTally) -> None:
@@ -304,8 +304,11 @@ class Sealing:
         with self._lock:
             if len(stored) > label.facts_room_bytes:
                 room_bytes = len(stored) + label.facts_room_bytes // 2
-                label.facts_at, label.facts_room_bytes = self.shelf.allot(room_bytes), room_bytes
-            self.shelf.write(label.facts_at, stored)
+                label.facts_at, label.facts_room_bytes = (
+                    self.cold_store.allot(room_bytes),
+                    room_bytes,
+                )
+            self.cold_store.write(label.facts_at, stored)
             label.facts_bytes, self._open[campaign.id] = len(stored), facts
         self._count_holders(campaign, tally, 1)
         self._close(campaign, tally.counts.kept)
@@ -314,7 +317,7 @@ class Sealing:
             listener(campaign)
 
     def _close(self, campaign: Campaign, outputs: int) -> None:
-        """Let go of its facts, which are on the shelf."""
+        """Let go of its facts, which are in the cold store."""
         facts, label = campaign.facts, cast(Label, campaign.label)
         label.kept_bytes = int(outputs * campaign.mean_output_bytes)
         label.input_bytes, label.began_at = facts.input_bytes, began_at(facts)
@@ -353,7 +356,7 @@ class Sealing:
         self.sums_edition += 1
 
 
-def _may_be_shelved(campaign: Campaign) -> bool:
+def _may_be_paged_out(campaign: Campaign) -> bool:
     """Say whether it has ended, as have all who read it, and cannot grow. A step can, and so can
     one that was cancelled while further tasks were being let in.
     """

@@ -53,8 +53,9 @@ class SiteFacts(msgspec.Struct):
     reliefs: dict[str, r.TapeRelieved] = {}  # the latest, by library
     files_changes: list[FilesChange] = []  # for copies that have no edition of their own
     suspicions: dict[int, dict[int, suspicion.Suspicion]] = {}  # by campaign, then by task
-    sequels_owed: list[str] = []  # see SequelOwed
-    spells: dict[int, suspicion.Spell] = {}  # by campaign, of those whose tasks all fail
+    follow_ups_owed: list[str] = msgspec.field(default=[], name="sequels_owed")  # see FollowUpOwed
+    # By campaign, of those whose tasks all fail.
+    trips: dict[int, suspicion.BreakerTrip] = msgspec.field(default={}, name="spells")
     differing: bytes = b""  # rising ids of files that a scan found changed, or that were retired so
     outdated_roots: dict[int, None] = {}  # see OutdatedMarked; the latest last
     earlier_loss_floor: int | None = None  # if the latest restore lost nothing: `loss_floor`
@@ -97,9 +98,9 @@ class SiteFacts(msgspec.Struct):
         if record.marked:
             self.outdated_roots[record.root] = None
 
-    def owe_sequel(self, record: r.SequelOwed) -> None:
-        others = [name for name in self.sequels_owed if name != record.supplier]
-        self.sequels_owed = others + [record.supplier] * record.owed
+    def owe_follow_up(self, record: r.FollowUpOwed) -> None:
+        others = [name for name in self.follow_ups_owed if name != record.supplier]
+        self.follow_ups_owed = others + [record.supplier] * record.owed
 
     @property
     def files_edition(self) -> int:
@@ -122,12 +123,12 @@ class SiteFacts(msgspec.Struct):
                 del known[task]
             if not known:
                 del self.suspicions[campaign]
-        for campaign, spell in record.spells.items():
-            if spell:
-                self.spells[campaign] = spell
+        for campaign, trip in record.trips.items():
+            if trip:
+                self.trips[campaign] = trip
             else:
-                del self.spells[campaign]
-                self.evidence_of(campaign).end_spell()
+                del self.trips[campaign]
+                self.evidence_of(campaign).end_trip()
         for campaign in record.mended:
             self.evidence_of(campaign).failures.clear()
 

@@ -15,9 +15,9 @@ from numpy.typing import NDArray
 from carousel.core.catalog import columns, mentions, records
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Facts
+from carousel.core.catalog.cold_store import Medium
 from carousel.core.catalog.files import Files
 from carousel.core.catalog.sealing import may_be_taken_in
-from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.site_facts import SiteFacts
 from carousel.core.catalog.state import Catalog
 
@@ -201,7 +201,7 @@ def restore_in_turn(
     load_inventory: Callable[[list[str]], Iterable[Bulk]] | None = None,
     medium: Callable[[], Medium] = Medium,
 ) -> Catalog:
-    """Open a snapshot, and shelve its ended campaigns as they come, so that they are never all in
+    """Open a snapshot, and page out its ended campaigns as they come, so that not all are ever in
     memory. `load_inventory` stands in for `load`, and may read several at a time.
     """
     catalog, blobs = Catalog(medium), [record.blob for record in site.inventory]
@@ -241,7 +241,7 @@ def _add_all(catalog: Catalog, campaigns: Iterable[Stored], load: Callable[[str]
         while run := list(islice(alike, RUN_CAMPAIGNS if ended else 1)):
             with suppress(OSError):  # the disk is full, so they stay in memory
                 if ended:
-                    catalog.add_shelved([(stored[0], packed) for stored, packed in run])
+                    catalog.add_paged_out([(stored[0], packed) for stored, packed in run])
                     run.clear()
             for stored, _ in run:
                 _add(catalog, *stored, load)
@@ -250,7 +250,7 @@ def _add_all(catalog: Catalog, campaigns: Iterable[Stored], load: Callable[[str]
 
 
 def _with_packed(stored: Stored) -> tuple[Stored, bytes]:
-    """Return it with its columns if it can go straight to the shelf, and else with nothing."""
+    """Return it with its columns if it can go straight to the cold store, and else with nothing."""
     facts, pages = stored
     if may_be_taken_in(facts) and columns.are_packed(facts.declared, sum(facts.counts)):
         pages = list(pages)

@@ -10,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from carousel import units
+from carousel.common import units
 from carousel.core.catalog import (
     deliveries,
     failure_groups,
@@ -33,6 +33,7 @@ from carousel.core.catalog.campaign import (
     Step,
 )
 from carousel.core.catalog.changes import Changes
+from carousel.core.catalog.cold_store import Medium
 from carousel.core.catalog.files import PART_ROWS, Files, count_into
 from carousel.core.catalog.groups import GroupRecord
 from carousel.core.catalog.hooks import HookRecord
@@ -40,7 +41,6 @@ from carousel.core.catalog.node import Node
 from carousel.core.catalog.people import PeopleRecord
 from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.sealing import Sealing
-from carousel.core.catalog.shelf import Medium
 from carousel.core.catalog.site_facts import SiteFacts
 from carousel.core.catalog.steps import Ints
 from carousel.errors import NotFound
@@ -56,7 +56,7 @@ Unclaimed = Sequence[int] | NDArray[np.int32]
 
 class Catalog:
     def __init__(self, medium: Callable[[], Medium] = Medium) -> None:
-        """`medium` makes what a shelf for ended campaigns lies in."""
+        """`medium` makes what a cold store for ended campaigns lies in."""
         self.site = SiteFacts()
         self.files = Files()
         self.campaigns: list[Campaign] = []  # there may be millions: pass over `unsealed()`
@@ -106,7 +106,7 @@ class Catalog:
             **dict.fromkeys(node_changes.APPLIERS, self._node_changed),
             r.AttemptsVoided: self._attempts_voided,
             r.SupersededCounted: self._superseded_counted,
-            r.SequelOwed: lambda it: self.site.owe_sequel(it),
+            r.FollowUpOwed: lambda it: self.site.owe_follow_up(it),
             r.WithdrawnCounted: self._withdrawn_counted,
             r.OutputsMoved: lambda it: outputs.move(self.campaigns[it.campaign], it),
             r.InputsResized: lambda record: self.campaigns[record.campaign].resize(record),
@@ -268,8 +268,8 @@ class Catalog:
             tasks = Step(tasks, self.campaign(reading.campaign))
         return self._link(Campaign(len(self.campaigns), facts, tasks))
 
-    def add_shelved(self, stored: Sequence[tuple[Facts, bytes]]) -> None:
-        """Add stored campaigns straight to the shelf. After OSError, none has been added."""
+    def add_paged_out(self, stored: Sequence[tuple[Facts, bytes]]) -> None:
+        """Add stored campaigns straight to the cold store. After OSError, none has been added."""
         for campaign in self.sealing.take_in(len(self.campaigns), stored):
             (self._list if campaign.sealed else self._link)(campaign)
 

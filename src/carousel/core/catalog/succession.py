@@ -1,8 +1,8 @@
 """Which outputs no longer stand, and whether new ones have taken their place.
 
-A dissolved task's heirs need not read all that it did. So its output, of which a destination may
-have the only copy, is *replaced* only once each task at the head of the production that it stems
-from has got through the step again.
+A dissolved task's successors need not read all that it did. So its output, of which a destination
+may have the only copy, is *replaced* only once each task at the head of the production that it
+stems from has got through the step again.
 """
 
 from collections.abc import Callable

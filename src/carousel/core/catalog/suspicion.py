@@ -37,7 +37,7 @@ class Evidence(msgspec.Struct, array_like=True):
         if len(losses := self.losses(host)) < MOST_LOSSES:
             self.failures[host] = {task: attempt} | losses
 
-    def end_spell(self) -> None:
+    def end_trip(self) -> None:
         """Keep only each host's first loss, since the release may have caused the others."""
         found = {host: self.losses(host) for host in self.failures}
         self.failures = {
@@ -69,10 +69,10 @@ class Suspicion(msgspec.Struct, array_like=True, frozen=True):
 NONE = Suspicion()
 
 
-class Spell(msgspec.Struct, array_like=True, frozen=True):
+class BreakerTrip(msgspec.Struct, array_like=True, frozen=True):
     """The lasting part of a campaign's tripped breaker."""
 
-    trust_from: int = 0  # a success of this attempt, or of a later one, ends the spell
-    scout: int | None = None  # a task that is read from elsewhere on tape, as a probe
-    scouts: int = 0  # how many have been sought
-    scouted_bytes: int = 0
+    trust_from: int = 0  # a success of this attempt, or of a later one, ends the trip
+    probe_read: int | None = None  # a task that is read from elsewhere on tape, as a probe
+    probe_reads: int = 0  # how many have been sought
+    probe_bytes: int = 0

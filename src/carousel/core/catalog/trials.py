@@ -7,12 +7,12 @@ wait for further outputs as they do behind held tasks. See journal/trial-and-app
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.common.units import count
 from carousel.core.catalog import history
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import Ints, any_in_runs
-from carousel.units import count
 
 NO_ROW = 2**31
 

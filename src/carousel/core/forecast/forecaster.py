@@ -9,22 +9,22 @@ from itertools import islice
 
 import numpy as np
 
+from carousel.common.units import duration
 from carousel.core.blocks.libraries import part_outage, some_open_tasks
 from carousel.core.blocks.look import Look, Observed
 from carousel.core.blocks.stalls import committed
 from carousel.core.catalog.claims import priority_for_slots
 from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
-from carousel.core.forecast.crew import Crew, Places
 from carousel.core.forecast.measures import Measures
 from carousel.core.forecast.model import USUAL_SPREAD, End, Floats, Site, Work
 from carousel.core.forecast.tape_times import USUAL_RUNS, Tape
+from carousel.core.forecast.worker_kinds import Places, WorkerKinds
 from carousel.core.plan.demand import Ints
 from carousel.core.recall.visits import Visit
 from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.core.tasks.runtimes import MIN_SAMPLES, OVERDUE_FACTOR
 from carousel.protocol.tape import is_tranche
-from carousel.units import duration
 
 LARGE_RIVALS, SAMPLED_RIVALS = 48, 16
 RIVALS_PER_LOOK_S, CAMPAIGNS_PER_LOOK_S = 16, 1_000  # a look stands a second for so many
@@ -42,7 +42,7 @@ class Forecaster:
         self._look: Look | None = None
         self._site, self._until = Site([], np.zeros(1), {}, 0), -math.inf
         self._tape: Tape | None = None
-        self._crew: Crew | None = None
+        self._worker_kinds: WorkerKinds | None = None
         self.left_bytes = np.zeros(0)  # on tape, by cartridge
         self._stuck_behind: dict[int, str] = {}
 
@@ -54,9 +54,10 @@ class Forecaster:
         return site.end(self.work(look, queue))
 
     def site(self, look: Look) -> Site:
-        if self._look is not None and (look is self._look or look.now < self._until):
+        is_whole = not self._tape or len(self._tape.library_of) == len(self._of.libraries.numbers)
+        if self._look is not None and is_whole and (look is self._look or look.now < self._until):
             return self._site
-        of, self._look, self._tape, self._crew = self._of, look, self.measures.tape(), None
+        of, self._look, self._tape, self._worker_kinds = self._of, look, self.measures.tape(), None
         self.left_bytes = of.recall.bytes_left().astype(np.float64)
         queues = [
             it
@@ -235,17 +236,19 @@ class Forecaster:
         done = parent.campaign.facts.counts[TaskState.COMMITTED]
         return round(step.keys * (parent.open_tasks + self._unformed(parent)) / max(done, 1))
 
-    def crew(self) -> Crew:
+    def worker_kinds(self) -> WorkerKinds:
         workers = (it for pool in self._of.workforce.pools.values() for it in pool.workers.values())
-        self._crew = self._crew or Crew(workers, self._context.catalog.site.drained_hosts)
-        return self._crew
+        self._worker_kinds = self._worker_kinds or WorkerKinds(
+            workers, self._context.catalog.site.drained_hosts
+        )
+        return self._worker_kinds
 
     def places(self, queue: TaskQueue) -> Places:
         """Return how many of its tasks can run at once, on average."""
         slots = self.measures.slots(queue)
         if not queue.has_needs:
             return Places(slots)
-        tasks, width = self.crew().places(queue.pools, queue.needs)
+        tasks, width = self.worker_kinds().places(queue.pools, queue.needs)
         return Places(slots * min(tasks / max(queue.slots, 1), 1), width)
 
 

@@ -11,14 +11,15 @@ from typing import Any
 
 import numpy as np
 
+from carousel.common.units import duration
 from carousel.core.blocks.look import Look
 from carousel.core.buffer.room import under_limit
 from carousel.core.catalog.bulk import FileBatch, TaskBatch, among
 from carousel.core.catalog.records import TaskState
-from carousel.core.forecast.crew import UNKNOWN, Crew, Places
 from carousel.core.forecast.forecaster import Forecaster, part_on
 from carousel.core.forecast.model import USUAL_SPREAD, End, Floats, Site, Work
 from carousel.core.forecast.tape_times import Tape
+from carousel.core.forecast.worker_kinds import UNKNOWN, Places, WorkerKinds
 from carousel.core.plan.demand import Demand, Flags, Ints, Want, distinct
 from carousel.core.plan.proof import least_buffer_bytes, prove
 from carousel.core.plan.proposals import refusal
@@ -28,13 +29,13 @@ from carousel.protocol.commands import CampaignSpec, is_external
 from carousel.protocol.forecast import Forecast, Neighbour
 from carousel.protocol.tape import Timing, count_places
 from carousel.protocol.worker import LEASE_POOL, Resources, lease_pool
-from carousel.units import duration
 
 UNKNOWN_MOUNTS = (
     "files with no known cartridge lie together if they were written together. "
     "The site may need many more mounts, and so more time"
 )
-CRAMPED_FRACTION = 1 / 3  # of the buffer: if inputs that wait for others need more, drives wait
+# Of the buffer: if inputs that wait for others need more, drives wait.
+SHORT_OF_ROOM_FRACTION = 1 / 3
 BUSY_MOUNTS = 2  # the wait for a busy drive, which has reads on order and must rewind
 PART_FILES, MAX_SAMPLED, MAX_RECOVERING = 2**20, 512, 16
 
@@ -55,7 +56,7 @@ class Picture:
     no_drives: bool = False  # all are down or lent out, and `tape` counts them all
     stalled: frozenset[str] = frozenset()  # running campaigns that keep their claims, and stand
     recovering: Sequence[Work] = ()  # of the first few of those, should they go on now
-    crew: Crew | None = None  # unless only the pools' slots are known
+    worker_kinds: WorkerKinds | None = None  # unless only the pools' slots are known
     closed: frozenset[int] = frozenset()  # cartridges that cannot be mounted
     seconds: Callable[[Ints], tuple[Ints, Ints]] | None = None  # if any file has a second copy
     idle_bytes: float = 0  # of the buffer: kept until somebody acts
@@ -72,8 +73,8 @@ class Picture:
         return Work(spec.name, spec.priority, pools, at_once, tasks, spec.estimate_s or 0, width)
 
     def places_of(self, spec: CampaignSpec, pools: frozenset[str]) -> Places:
-        if self.crew:
-            return self.crew.places(pools, _needs(spec))
+        if self.worker_kinds:
+            return self.worker_kinds.places(pools, _needs(spec))
         return Places(sum(self.site.slots.get(pool, 0) for pool in pools) or math.inf)
 
     def with_campaign(self, spec: CampaignSpec, tasks: TaskBatch) -> "Picture":
@@ -163,7 +164,7 @@ def of_cluster(look: Look, forecaster: Forecaster, name: str) -> Picture:
         no_drives=not of.drives,
         stalled=frozenset(it.campaign.name for it in stalled if it.open_tasks),
         recovering=[forecaster.work(look, it) for it in stalled[:MAX_RECOVERING] if it.open_tasks],
-        crew=forecaster.crew(),
+        worker_kinds=forecaster.worker_kinds(),
         closed=frozenset(look.barred | of.libraries.out),
         seconds=files.seconds if files.has_seconds else None,
         idle_bytes=min(idle_bytes, of.buffer.used_bytes),
@@ -267,7 +268,7 @@ def forecast(before: Picture, spec: CampaignSpec, tasks: TaskBatch) -> Forecast:
     notes = assumptions(before, work, spec, reads_tape=True) + (
         [UNKNOWN_MOUNTS] if tranches else []
     )
-    if not refused and least_bytes > CRAMPED_FRACTION * sum(demand.shares):
+    if not refused and least_bytes > SHORT_OF_ROOM_FRACTION * sum(demand.shares):
         notes.append("a tight buffer is used perfectly, so the real finish will be later")
     reason = unknown(before, work, spec, reads_tape=True)
     return Forecast(
@@ -349,7 +350,7 @@ def assumptions(picture: Picture, work: Work, spec: CampaignSpec, *, reads_tape:
         found.append(f'tasks take no time, since {spec.name} gives no estimate = "1 h" or the like')
     elif picture.places_of(spec, work.pools) == UNKNOWN:
         found.append("there will be slots enough, since none is known")
-    elif not picture.crew and _needs(spec) != Resources():
+    elif not picture.worker_kinds and _needs(spec) != Resources():
         found.append("each slot has the cores and memory for one task")
     if reads_tape and picture.no_drives:
         found.append("every drive comes back now, though all are down or lent out")

@@ -6,6 +6,7 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.common.units import count, size
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
@@ -13,13 +14,12 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.succession import unreplaced
 from carousel.core.context import Context, Sighting
 from carousel.core.outputs import retention
-from carousel.core.outputs.lookout import LOOK_OUTPUTS
-from carousel.core.outputs.needs import count_removed
-from carousel.core.outputs.owed import SETTLED, owed
-from carousel.core.outputs.redirect import may_make_intermediates
+from carousel.core.outputs.delivery.owed import SETTLED, owed
+from carousel.core.outputs.delivery.redirect import may_make_intermediates
+from carousel.core.outputs.delivery.verifier import LOOK_OUTPUTS
+from carousel.core.outputs.replicas.needs import count_removed
 from carousel.errors import Conflict
 from carousel.protocol.commands import DeleteOutputs, Outcome
-from carousel.units import count, size
 
 Tasks = NDArray[np.int32]
 Outputs = tuple[int, Tasks, NDArray[np.int64]]  # a campaign, some of its tasks, and their sizes

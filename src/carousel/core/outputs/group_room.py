@@ -22,7 +22,7 @@ from carousel.core.catalog.groups import RoomLeft
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.context import Context
 from carousel.core.outputs.deletion import MAX_NAMED
-from carousel.core.outputs.needs import PAGE_TASKS, count_held, count_removed, pages
+from carousel.core.outputs.replicas.needs import PAGE_TASKS, count_held, count_removed, pages
 from carousel.core.outputs.room import capacity_bytes
 from carousel.protocol.storage import FREE_AGAIN_FRACTION
 

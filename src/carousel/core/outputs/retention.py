@@ -13,7 +13,7 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints
 from carousel.core.catalog.succession import unreplaced, unvouched, withdrawn
-from carousel.core.outputs.owed import Mask, flagged
+from carousel.core.outputs.delivery.owed import Mask, flagged
 
 
 class Retained(NamedTuple):

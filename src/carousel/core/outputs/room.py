@@ -5,13 +5,13 @@ from collections import Counter, defaultdict
 import numpy as np
 from numpy.typing import NDArray
 
+from carousel.common.units import size
 from carousel.core.context import Context
-from carousel.core.outputs.needs import kept, pages
+from carousel.core.outputs.replicas.needs import kept, pages
 from carousel.core.peers import domains
 from carousel.core.peers.node import LiveNode
 from carousel.errors import Conflict
 from carousel.protocol.storage import FREE_AGAIN_FRACTION, OUTPUT_COPIES
-from carousel.units import size
 
 # Of the room that other outputs leave. The rest is for running attempts, and for other campaigns.
 UNDELIVERED_FRACTION = 0.5

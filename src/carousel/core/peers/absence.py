@@ -3,11 +3,11 @@
 import math
 from collections.abc import Iterable
 
+from carousel.common.units import count, duration
 from carousel.core.context import Context
 from carousel.core.peers.node import LiveNode
 from carousel.core.peers.presence import Kind, Presence
 from carousel.protocol.tape import TAPE
-from carousel.units import count, duration
 
 MAX_NAMED = 5
 

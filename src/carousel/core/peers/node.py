@@ -35,7 +35,7 @@ class LiveNode:
     output_bytes: int = 0
     output_limit_bytes: int = 0
     output_full: bool = False
-    output_cramped: bool = False
+    output_short_of_room: bool = False
     salvaging: bool = False  # as in OutputSpace
     # No delete from an earlier connection is in doubt: it has passed a barrier since, or they have
     # been written off.

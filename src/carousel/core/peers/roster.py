@@ -140,8 +140,8 @@ class Roster:
         node = self._context.node_at[peer]
         self._changed |= node.output_full != space.full
         node.output_bytes, node.output_limit_bytes = space.output_bytes, space.output_limit_bytes
-        if (node.output_full, node.output_cramped) != (space.full, space.cramped):
-            node.output_full, node.output_cramped = space.full, space.cramped
+        if (node.output_full, node.output_short_of_room) != (space.full, space.short_of_room):
+            node.output_full, node.output_short_of_room = space.full, space.short_of_room
             self._set_takers()
         node.salvaging = space.salvaging
 
@@ -227,10 +227,10 @@ class Roster:
         self._set_takers()
 
     def _set_takers(self) -> None:
-        """An output may use a full node's reserve, or need a node that is not even cramped."""
+        """An output may use a full node's reserve, or need a node that has ample room."""
         staying = [node for node in self._context.nodes if domains.is_staying(node.facts)]
         unfilled = [node for node in staying if not node.output_full]
-        roomy = [node for node in unfilled if not node.output_cramped]
+        roomy = [node for node in unfilled if not node.output_short_of_room]
         self._context.presences.set_domains(
             [{node.facts.name: node.domain for node in its} for its in (staying, unfilled, roomy)]
         )

@@ -25,29 +25,29 @@ class TapeServices:
     def __init__(self, context: Context) -> None:
         libraries = dict.fromkeys(context.settings.tape_services.values())
         self._presences = context.presences
-        self.crews = {library: Crew(context, library) for library in libraries}
+        self.by_library = {library: LibraryServices(context, library) for library in libraries}
         self.tallies: dict[str, Tally] = {}  # the latest of each service
 
     def hello(self, peer: Peer, hello: TapeHello) -> bool:
         """Whether it is on duty. One whose library the leader does not know never is."""
-        if crew := self.crews.get(hello.library):
-            return crew.hello(peer, hello)
-        self._presences.put_on_duty(MAIN, self.crews[MAIN].on_duty.name)
+        if services := self.by_library.get(hello.library):
+            return services.hello(peer, hello)
+        self._presences.put_on_duty(MAIN, self.by_library[MAIN].on_duty.name)
         return False
 
     def report(self, peer: Peer, report: TapeReport) -> bool:
         """Whether it is no standby."""
-        return all(crew.report(peer, report) for crew in self.crews.values())
+        return all(services.report(peer, report) for services in self.by_library.values())
 
     def tally(self, _: Peer, tally: Tally) -> None:
         self.tallies[tally.service] = tally
 
     def gone(self, peer: Peer) -> None:
-        for crew in self.crews.values():
-            crew.gone(peer)
+        for services in self.by_library.values():
+            services.gone(peer)
 
 
-class Crew:
+class LibraryServices:
     """The services of one library."""
 
     def __init__(self, context: Context, library: str) -> None:

@@ -5,12 +5,12 @@ from typing import Any
 
 from msgspec.structs import asdict, replace
 
+from carousel.common.units import count, duration, percent, size
 from carousel.core.catalog import records as r
 from carousel.core.catalog.state import Catalog
 from carousel.errors import BadInput, Conflict, TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.people import Group
-from carousel.units import count, duration, percent, size
 
 MAX_GROUPS = 200
 MAX_NAMED = 5  # in a message

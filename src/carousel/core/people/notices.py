@@ -11,11 +11,12 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from carousel.common.units import count
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.hooks import Hook
 from carousel.core.context import Context
-from carousel.core.outputs.owed import only_refills
+from carousel.core.outputs.delivery.owed import only_refills
 from carousel.core.people.tokens import Change
 from carousel.errors import BadInput, NotFound, TooLarge
 from carousel.protocol import commands as c
@@ -23,7 +24,6 @@ from carousel.protocol.alarms import CAMPAIGN_KINDS, Alarm, AlarmKey
 from carousel.protocol.base import first_id
 from carousel.protocol.people import Notice
 from carousel.protocol.status import CampaignStatus, Status
-from carousel.units import count
 
 MAX_HOOKS = 200  # of the owners together, and as many of the operators
 SURE_HOOKS = 10  # that each owner may have, however many the others have

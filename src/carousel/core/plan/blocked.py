@@ -6,9 +6,9 @@ from dataclasses import replace
 import numpy as np
 
 from carousel.core.catalog.records import pack
-from carousel.core.plan.demand import Demand, Want
+from carousel.core.plan.demand import Demand, Ints, Want
 from carousel.core.plan.guard import find_fallback
-from carousel.core.plan.joins import Joins
+from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.proof import Proof, Prover
 
 MAX_TRIED_ALONE = 4  # each takes a search of the fixed orders
@@ -20,7 +20,11 @@ def with_blocked_last(plan: Proof, halted: frozenset[int], prove: Prover) -> Pro
     """
     if not (old := plan.fallback):
         return None
-    for last in _choices(plan.demand, halted):
+    blocked = blocked_tasks(plan.demand, halted)
+    marked = Joins(replace(plan.demand, last=blocked)) if plan.demand.sharers else None
+    if marked and not marked.put_last()[old.turn.argmin()]:
+        return None  # a hot file links it to the sharer, and two such orders could take turns
+    for last in _choices(plan.demand, halted, blocked):
         if last == plan.demand.last:
             continue
         demand = replace(plan.demand, last=last)
@@ -35,11 +39,13 @@ def with_blocked_last(plan: Proof, halted: frozenset[int], prove: Prover) -> Pro
     return None
 
 
-def _choices(demand: Demand, halted: frozenset[int]) -> Iterator[dict[int, bytes]]:
+def _choices(
+    demand: Demand, halted: frozenset[int], blocked: dict[int, bytes]
+) -> Iterator[dict[int, bytes]]:
     """One campaign that has no room beside the blocked tasks' files must not hold up another that
     has. So a few are then tried first by themselves, those with the smallest tasks.
     """
-    yield (blocked := blocked_tasks(demand, halted))
+    yield blocked
     joined = [want for want in demand.wants if want.joined]
     able = [want for want in joined if want.campaign not in halted]
 
@@ -54,7 +60,7 @@ def _choices(demand: Demand, halted: frozenset[int]) -> Iterator[dict[int, bytes
 def blocked_tasks(demand: Demand, halted: frozenset[int]) -> dict[int, bytes]:
     """The tasks with several inputs that cannot run now, in the form of `Demand.last`."""
     shut = np.isin(demand.cartridge, list(demand.closed))
-    shut[demand.barred] = True
+    shut[_kept_on_tape(demand)] = True
     shut[demand.on_disk] = False
     found = {}
     for want in [want for want in demand.wants if want.joined]:
@@ -66,3 +72,20 @@ def blocked_tasks(demand: Demand, halted: frozenset[int]) -> dict[int, bytes]:
         elif len(tasks := np.flatnonzero(blocked & want.open)):
             found[want.campaign] = pack(tasks)
     return found
+
+
+def _kept_on_tape(demand: Demand) -> Ints:
+    """Return the unread inputs of the tasks that a chain of unread files links to a sick sharer.
+
+    A hot file links nothing.
+    """
+    if not (demand.sharers and has_joins(demand)):
+        return demand.on_disk[:0]
+    joins, is_shared = Joins(demand), np.zeros(len(demand.size), np.bool_)
+    for want in demand.sharers:
+        is_shared[want.tasks.inputs_of(np.flatnonzero(want.open))] = True
+    is_kept, linking = is_shared[joins.files] & ~joins.on_disk, ~(joins.on_disk | joins.hot)
+    chains = joins.chains(linking)[joins.task]  # by input
+    is_linked = np.isin(chains, chains[is_kept[joins.inputs]]) & linking[joins.inputs]
+    is_kept[joins.inputs[is_linked]] = True
+    return joins.files[is_kept]

@@ -48,7 +48,7 @@ class Demand:
     on_disk: Ints = field(default_factory=lambda: np.zeros(0, np.int32))  # or on the way
     leaving: Ints = field(default_factory=lambda: np.zeros(0, np.int32))  # not yet known to be gone
     closed: frozenset[int] = frozenset()  # cartridges that may not be mounted now
-    barred: Ints = field(default_factory=lambda: np.zeros(0, np.int32))  # files, likewise
+    sharers: list[Want] = field(default_factory=list)  # sick campaigns whose files stay on tape
     # Campaigns that have no open task now, but had a part in the fixed orders in force.
     past: list[Want] = field(default_factory=list)
     replaced: tuple[Entries, ...] = ()  # what the columns said before, the oldest first

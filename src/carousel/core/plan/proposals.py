@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from carousel.common.units import size
 from carousel.core.plan import proof
 from carousel.core.plan.blocked import with_blocked_last
 from carousel.core.plan.certificate import gap_bytes
@@ -16,9 +17,8 @@ from carousel.core.plan.parts import parts
 from carousel.core.plan.proof import Proof, Prover, least_buffer_bytes, shortfall
 from carousel.core.plan.repeats import repeated
 from carousel.core.plan.unheard import with_sure_first
-from carousel.core.seats import Seats
+from carousel.core.sweep_limits import SweepLimits
 from carousel.errors import CarouselError, TooLarge
-from carousel.units import size
 
 MAX_REFUSED = 8  # requests that one plan finds not to fit, before it leaves their like out untried
 REQUEST = 1 / 8  # of the buffer: a campaign that reads more is always tried
@@ -135,7 +135,7 @@ def _let_some_in(
 
 def _request_bytes(demand: Demand, want: Want) -> tuple[int, int] | None:
     """Return what a small campaign has yet to read: in all, and for its largest task."""
-    if len(inputs := want.tasks.inputs) > Seats().request_inputs:
+    if len(inputs := want.tasks.inputs) > SweepLimits().request_inputs:
         return None
     sizes = demand.size[inputs] * repeated(want.open, np.diff(want.tasks.offsets))
     if sizes.sum() > REQUEST * sum(demand.shares):

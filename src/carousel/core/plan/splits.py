@@ -19,7 +19,7 @@ from carousel.core.plan.proposals import Misfit, Proposal, misfit
 class Options:
     splits: list[Split]  # the best for traffic first
     overfull: list[bool]  # for each: some node holds more than it would give it
-    cramped: list[bool]  # for each: no node would have room for a file that waits for a gap
+    short_of_room: list[bool]  # for each: no node would have room for a file that waits for a gap
     within_reach: list[Split] | None  # of each, while some nodes are out of use
     in_force: int
     campaign_names: dict[int, str]
@@ -50,7 +50,7 @@ def choose(live: Demand, waiting: list[Want], proposal: Proposal, options: Optio
     plan = proposal.plan
     sure = plan.certified and (not plan.fallback or plan.fallback.fixed)
     sure &= not (plan.has_joins and options.overfull[options.in_force])
-    sure &= not options.cramped[options.in_force]
+    sure &= not options.short_of_room[options.in_force]
     sure &= not options.within_reach or plan.fits(options.within_reach[options.in_force])
     if sure and not proposal.crowded_out and options.in_force == 0:
         return Choice(0)
@@ -77,7 +77,7 @@ def choose(live: Demand, waiting: list[Want], proposal: Proposal, options: Optio
         stranded = misfits(replace(demand, shares=reach), wants) if reach else {}
         found = misfits(demand, wants), stranded, max(reach) if stranded else 0
         trials.append(_Trial(proven, fallback, by_bytes, *found))
-        if proven and not (trials[-1].misfits or stranded or options.cramped[number]):
+        if proven and not (trials[-1].misfits or stranded or options.short_of_room[number]):
             break
     running = {want.campaign for want in plan.demand.wants}
     ranks = [
@@ -86,7 +86,7 @@ def choose(live: Demand, waiting: list[Want], proposal: Proposal, options: Optio
             len(running & trial.misfits.keys()),
             len(trial.misfits),
             -trial.reach_bytes,
-            options.cramped[number],
+            options.short_of_room[number],
             number,
         )
         for number, trial in enumerate(trials)

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints

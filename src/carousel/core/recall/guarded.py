@@ -1,11 +1,9 @@
-"""What the replanner and the entrance need of a scheduler that orders reads under their guard."""
+"""What the replanner and the admission need of a scheduler that orders reads under their guard."""
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
 from enum import Enum, auto
 from typing import NamedTuple
-
-import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import NO_FILES
@@ -40,6 +38,7 @@ class Blockage(NamedTuple):
     halted: frozenset[int]  # campaigns that run nothing
     closed: frozenset[int]
     held_tasks: int
+    sharers: frozenset[int]  # campaigns whose backlogs keep their files on tape
 
 
 class Guarded(ABC):
@@ -175,16 +174,19 @@ class Guarded(ABC):
         if not (first := self.guard.first_task() if self.guard else None):
             return None
         (campaign, task), closed, live = first, self.closed, self._queues.swept.values()
-        halted = self.halted()
-        may_be_shut = closed or (self.plan and len(self.plan.demand.barred))
-        inputs = campaign.inputs(task) if may_be_shut else ()
+        halted, sharers = self.halted(), frozenset(it.id for it in self.sharers_in_the_way())
+        inputs = campaign.inputs(task) if closed else ()
         lacking = [file for file in inputs if file not in self._buffer.by_file]
         shut = bool(closed) and not closed.isdisjoint(map(self._media.cartridge, lacking))
-        if self.plan and len(barred := self.plan.demand.barred):
-            shut |= bool(np.isin(lacking, barred).any())
-        if not (shut or campaign.state_at[task] or campaign.id in halted):
+        if not (shut or sharers or campaign.state_at[task] or campaign.id in halted):
             return None
-        return Blockage(campaign.id, task, halted, closed, sum([q.held for q in live]))
+        return Blockage(campaign.id, task, halted, closed, sum([q.held for q in live]), sharers)
+
+    def sharers_in_the_way(self) -> list[TaskQueue]:
+        """Return the backed-up campaigns, if all work has stopped because one of those keeps an
+        input of the first task on tape. That campaign comes first.
+        """
+        return []
 
     @property
     def at_limit(self) -> bool:

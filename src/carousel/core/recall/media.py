@@ -9,6 +9,7 @@ from functools import partial
 
 import numpy as np
 
+from carousel.common.units import duration
 from carousel.core.buffer.store import ORDERED, Copy
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.records import TaskState
@@ -23,7 +24,6 @@ from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.listing import among
 from carousel.protocol.tape import MAX_NAMED, ReadFailure
-from carousel.units import duration
 
 MAX_MOUNTS = 3  # on which a file, or a whole cartridge, may fail before tasks are held
 MAX_NOTES = 4_096  # lost copies whose cause may still be on its way from the library

@@ -9,7 +9,8 @@ import shlex
 from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
+from carousel.common.units import count
 from carousel.core.context import Context
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.tape import (
@@ -20,7 +21,6 @@ from carousel.protocol.tape import (
     Obstacle,
     ReadFailure,
 )
-from carousel.units import count
 
 FREE_SETBACKS = 4  # drives and nodes fail now and then; a file that fails more often is no accident
 SLOW_MOUNTS = 2  # while reads are slowed, a visit begins only once in the time of so many mounts

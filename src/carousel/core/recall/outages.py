@@ -9,7 +9,7 @@ again. It keeps the reads that no other library can make, which will show when i
 import math
 from dataclasses import dataclass
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 from carousel.core.catalog import records as r
 from carousel.core.context import Context
 from carousel.core.recall.failing import mount_cost_s

@@ -7,6 +7,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
 
+from carousel.common.units import size
 from carousel.core.buffer import copy_snapshot
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.room import under_limit
@@ -23,7 +24,7 @@ from carousel.core.plan.proposals import Proposal, fits_at_once, propose, refusa
 from carousel.core.plan.splits import Choice
 from carousel.core.plan.stills import Stills
 from carousel.core.recall.additions import Additions
-from carousel.core.recall.entrance import REOPENED, Entrance
+from carousel.core.recall.campaign_admission import REOPENED, CampaignAdmission
 from carousel.core.recall.guarded import Blockage, Guarded, Lack
 from carousel.core.recall.media import Media
 from carousel.core.recall.sharing import Sharing
@@ -32,11 +33,10 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.errors import CarouselError, Conflict
 from carousel.protocol.commands import CampaignSpec
-from carousel.units import size
 
 RETRY_FRACTION = 1 / 50
 
-E = TypeVar("E", bound=Entrance)
+E = TypeVar("E", bound=CampaignAdmission)
 
 
 class Obstacles(NamedTuple):
@@ -65,11 +65,11 @@ class Replanner(Generic[E]):
         self,
         context: Context,
         parts: tuple[Buffer, TaskQueues, Visits, Media, Guarded],
-        make_entrance: Callable[[Callable[[], None], Callable[[], bool]], E],
+        make_admissions: Callable[[Callable[[], None], Callable[[], bool]], E],
     ) -> None:
         self._context, self._catalog = context, context.catalog
         self._buffer, self._queues, self._visits, self._media, self._admission = parts
-        self.entrance = make_entrance(self.replan, self._is_planning)
+        self.admissions = make_admissions(self.replan, self._is_planning)
         # These two are of the last proposal, the first unless things have changed since.
         self.crowded_out: dict[int, int] = {}
         self.choice = Choice(0)
@@ -118,7 +118,7 @@ class Replanner(Generic[E]):
         self._copies_known = self._copies_known or self._visits.all_known
         if self._visits.trusted and not self._tape_known:
             self._tape_known = True
-            self._stale |= any(it.campaign.step for it in self.entrance.waits_for_a_plan())
+            self._stale |= any(it.campaign.step for it in self.admissions.waits_for_a_plan())
         self._stale |= admission.unsure
         self._look_for_obstructions()
         self._stale |= self._obstacles is not None and self._weighed != self._yielding()
@@ -131,7 +131,7 @@ class Replanner(Generic[E]):
                 self._context.wake(self._context.now)
             return
         self._stale = True
-        if not self.entrance.indexing and self._storage_known and any(self._buffer.shares):
+        if not self.admissions.indexing and self._storage_known and any(self._buffer.shares):
             self._start()
 
     def _look_for_obstructions(self) -> None:
@@ -160,7 +160,7 @@ class Replanner(Generic[E]):
         """
         context, state = self._context, queue.campaign.state[tasks]
         revives = len(tasks) and queue.campaign.ended and queue.campaign.active
-        if revives and self.entrance.turnstile.is_full_for(queue):
+        if revives and self.admissions.group_limit.is_full_for(queue):
             context.set_phase(queue.id, Phase.QUEUED)
         waits = (state > LAST_CLAIMING) & (queue.campaign.active and not queue.single)
         if not waits.all():
@@ -172,9 +172,9 @@ class Replanner(Generic[E]):
         if len(new := tasks[waits & ~queue.campaign.retried(tasks)]):
             context.record(r.OutputsFlagged(context.now, queue.id, r.pack(new), r.TaskFlag.RETRIED))
         if waits.any():
-            self.entrance.retry(queue, tasks[waits])
-            self.entrance.advance()
-        if waits.any() and queue.id in self._queues.seats and any(self._buffer.shares):
+            self.admissions.retry(queue, tasks[waits])
+            self.admissions.advance()
+        if waits.any() and queue.id in self._queues.sweep_places and any(self._buffer.shares):
             self._answers.append(then)
         else:
             then()
@@ -192,13 +192,15 @@ class Replanner(Generic[E]):
         return frozenset[int]().union(*able)
 
     def _could_start(self, queue: TaskQueue) -> bool:
-        is_queued = queue.campaign.facts.phase == Phase.QUEUED or queue.id in self.entrance.in_part
+        is_queued = (
+            queue.campaign.facts.phase == Phase.QUEUED or queue.id in self.admissions.in_part
+        )
         return is_queued and not queue.stalled
 
     def _yielding(self) -> frozenset[int]:
         """The campaigns that may have to yield and are sick, if any other is queued."""
         found = self.may_yield()
-        if found and any(map(self._could_start, self.entrance.waits_for_a_plan())):
+        if found and any(map(self._could_start, self.admissions.waits_for_a_plan())):
             return found
         return frozenset()
 
@@ -235,7 +237,7 @@ class Replanner(Generic[E]):
             Demand([want], *columns, split, drives, replaced=files.replaced)
             for split in sorted(set(map(self._limited, ideals)))
         ]
-        small = self.entrance.is_request(tasks)
+        small = self.admissions.is_request(tasks)
         if small and all(map(fits_at_once, demands)):  # a job might wait behind the site's plan
             then(None)
             return
@@ -315,7 +317,7 @@ class Replanner(Generic[E]):
             key=_seniority,
         )
         active = [queue for queue in active if not self._only_rides(queue)]
-        waiting = self.entrance.waits_for_a_plan() if self._tape_known else []
+        waiting = self.admissions.waits_for_a_plan() if self._tape_known else []
         waiting.sort(key=lambda queue: -queue.campaign.facts.priority)
         cartridge, position = files.cartridge, files.position
         if detours := self._media.detours:
@@ -324,6 +326,7 @@ class Replanner(Generic[E]):
         # A node keeps its old share until it has shrunk, which one that is away cannot do.
         lent = any(n.away and n.facts.share_bytes > n.target_bytes for n in self._context.nodes)
         aside, stills = copy_snapshot.aside(self._buffer), Stills()
+        sharers = admission.sharers_in_the_way()
         demand = Demand(
             wants=[self._want(queue, stills) for queue in active],
             size=files.size,
@@ -335,13 +338,14 @@ class Replanner(Generic[E]):
             on_disk=self._buffer.files(),
             leaving=np.r_[self._unstaged(), aside if lent else aside[:0]],
             closed=admission.closed,
+            sharers=[stills.want(queue.campaign, any_held=False) for queue in sharers],
             replaced=(*files.replaced, files.entries(list(detours))),
             past=[self._past(queue) for queue in self._cast() if queue not in active],
             last=self._catalog.site.put_last,
             names=files.cartridge_names,
             promised_bytes=admission.promised_bytes,
         )
-        joiners = [self.entrance.want(queue, joining=True) for queue in waiting]
+        joiners = [self.admissions.want(queue, joining=True) for queue in waiting]
         self.busy, self._stale = True, False
         full_shares = self._nominal_shares(draining=False)
         yielding = self._yielding()
@@ -375,13 +379,13 @@ class Replanner(Generic[E]):
         self._context.run(work, partial(self._proposed, planned, sharing))
 
     def _want(self, queue: TaskQueue, stills: Stills) -> Want:
-        if queue.id in self.entrance.in_part:
-            return self.entrance.want(queue)
+        if queue.id in self.admissions.in_part:
+            return self.admissions.want(queue)
         return stills.want(queue.campaign, bool(queue.held))
 
     def _only_rides(self, queue: TaskQueue) -> bool:
         """Say whether it must be left out of the demand, in which it would change the orders."""
-        return queue.id in self.entrance.in_part and not self.entrance.want(queue).open.any()
+        return queue.id in self.admissions.in_part and not self.admissions.want(queue).open.any()
 
     def _unstaged(self) -> Ints:
         """Return the files that a proof must count, though they are neither staged nor on order."""
@@ -423,7 +427,7 @@ class Replanner(Generic[E]):
         self.busy, self.crowded_out = False, {} if self._stale else proposal.crowded_out
         self.choice, self._obstacles = sharing.choice, None
         self._in_the_way, self._weighed = proposal.in_the_way, begun.yielding
-        self.entrance.left_out = proposal.left_out
+        self.admissions.left_out = proposal.left_out
         lasts = begun.drained and not (self._stale or begun.yielding or begun.unheard or in_the_way)
         paused = any(queue.campaign.facts.paused for queue in self._queues.swept.values())
         self.behind_paused = proposal.left_out if lasts and paused else frozenset()
@@ -472,7 +476,7 @@ class Replanner(Generic[E]):
             for _ in range(begun.answers):
                 self._answers.pop(0)()
         complete &= self._blockage is None or self._blockage != admission.blockage()
-        if not complete or self.entrance.waits_for_a_plan():
+        if not complete or self.admissions.waits_for_a_plan():
             self._obstacles = Obstacles(*map(max, begun.obstacles, self._count_obstacles()))
         # Admission stops while the buffer drains, or while a plan that was overtaken is made again.
         admission.apart = proposal.apart
@@ -488,7 +492,7 @@ class Replanner(Generic[E]):
             self.replan()
         else:
             sharing.keep(plan)
-            if self.entrance.left_out and self._spare_shares() != plan.demand.spare_shares:
+            if self.admissions.left_out and self._spare_shares() != plan.demand.spare_shares:
                 self.replan()  # the split that is now recorded stays, whichever node comes back
             if sharing.settled:  # as things were when the plan was begun
                 self.review_split()
@@ -504,7 +508,7 @@ class Replanner(Generic[E]):
     def _covers(self, plan: Proof) -> bool:
         """Whether no task has been retried since: that takes no plan while its campaign waits."""
         joined = [want for want in plan.demand.wants if want.joined]
-        now = [self.entrance.want(self._queues.all[want.campaign]).open for want in joined]
+        now = [self.admissions.want(self._queues.all[want.campaign]).open for want in joined]
         return not any(
             (is_open & ~want.open_among(len(is_open))).any()
             for is_open, want in zip(now, joined, strict=True)
@@ -517,8 +521,8 @@ class Replanner(Generic[E]):
             context.record(r.OrdersProven(context.now, cast, plan.demand.last))
         for want in wants:
             queue = self._queues.all[want.campaign]
-            if queue.id in joiners and self.entrance.waits(queue):
-                self.entrance.let_in(queue, want)
+            if queue.id in joiners and self.admissions.waits(queue):
+                self.admissions.let_in(queue, want)
         ranks = {want.campaign: _seniority(self._queues.all[want.campaign]) for want in wants}
         first = min(map(ranks.pop, joiners))
         if any(first < rank and not self._queues.all[c].times.samples for c, rank in ranks.items()):

@@ -7,7 +7,7 @@ another.
 The guard counts on a task to finish once its files are staged. That holds here only while the
 parent's tasks can run, which need no other files. So each task *follows* them: it is held, deferred
 or abandoned for as long as one of them is. It keeps its claims through a redo, even one
-that does not fit beside them: see `riders`.
+that does not fit beside them: see `early_tasks`.
 
 A task gets its claims back later than its parent's, perhaps by a whole plan. Until it has them, or
 has been turned away for lack of room, its step is *behind*, and the parent commits nothing.
@@ -29,8 +29,8 @@ from carousel.core.catalog.steps import Ints, any_in_runs
 from carousel.core.catalog.ties import read_together
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, distinct
-from carousel.core.recall.entrance import Entrance
-from carousel.core.steps.former import first_labels
+from carousel.core.recall.campaign_admission import CampaignAdmission
+from carousel.core.steps.task_builder import first_labels
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.errors import BadInput
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
@@ -133,8 +133,10 @@ def prospects(step: Step, keys: Ints, kept_out: Collection[Campaign]) -> Ints:
 class Follower:
     """Keeps the states of a step's tasks in line with those of the parent's tasks."""
 
-    def __init__(self, context: Context, entrance: Entrance, queue: TaskQueue, step: Step) -> None:
-        self._context, self._entrance, self._queue, self._step = context, entrance, queue, step
+    def __init__(
+        self, context: Context, admissions: CampaignAdmission, queue: TaskQueue, step: Step
+    ) -> None:
+        self._context, self._admissions, self._queue, self._step = context, admissions, queue, step
         self._due: deque[Ints] = deque()  # rows that may be out of line
         self._cursor: int | None = 0  # the next row of a search for such rows
         self._doubt = True  # some rows that are due may lack their claims
@@ -152,9 +154,9 @@ class Follower:
         campaign, facts = self._queue.campaign, self._queue.campaign.facts
         if facts.phase == Phase.QUEUED:
             is_tied = read_together(self._context.catalog, campaign, self._step.parent)
-            return is_tied and self._entrance.is_undecided(self._queue)
+            return is_tied and self._admissions.is_undecided(self._queue)
         lacks_claims = campaign.active and any(facts.counts[DEFERRED:COMMITTED])
-        return lacks_claims and (self._doubt or self._entrance.is_undecided(self._queue))
+        return lacks_claims and (self._doubt or self._admissions.is_undecided(self._queue))
 
     def consider(self, rows: Ints | None) -> None:
         """These rows may be out of line. With None, any may be."""
@@ -229,7 +231,7 @@ class Follower:
         yielded = (campaign.flags[rows] & WAS_DEFERRED > 0) & bool(campaign.facts.yielded)
         due = (theirs == ABLE) | ((theirs == STOPPED) & (own >= DEFERRED) & ~yielded)
         if len(back := rows[due & follows & ~stays_held]):
-            self._entrance.follow(self._queue, back.astype(np.int32))
+            self._admissions.follow(self._queue, back.astype(np.int32))
 
     def _read_retired(self, rows: Ints) -> Flags:
         tasks, retired = self._queue.campaign.tasks, self._context.catalog.files.retired

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from carousel.common.units import count
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import claimed_by, consumed_by, consumers, live_readers
@@ -12,8 +13,7 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints
 from carousel.core.outputs.retention import has_lost_its_destination
-from carousel.core.steps.turnover import DELIVERED, DROPPED, is_intermediate, on_the_nodes
-from carousel.units import count
+from carousel.core.steps.intermediates import DELIVERED, DROPPED, is_intermediate, on_the_nodes
 
 
 @dataclass(slots=True)

@@ -9,7 +9,7 @@ import math
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import passes_through
 from carousel.core.context import Context
-from carousel.core.steps.turnover import EXCUSE_EVERY_S
+from carousel.core.steps.intermediates import EXCUSE_EVERY_S
 from carousel.core.tasks.queues import TaskQueues
 
 
@@ -27,24 +27,28 @@ class Undelivered:
         context, now = self._context, self._context.now
         self.paced = {number: c for number, c in self.paced.items() if _is_paced(c)}
         self.excused = []
-        queues = [queue for number in self.paced if (queue := self._queues.all[number]).cramped]
+        queues = [
+            queue for number in self.paced if (queue := self._queues.all[number]).short_of_room
+        ]
         if not queues:
             return
         if now >= self._looked_at + EXCUSE_EVERY_S:
             self._looked_at = now
             for queue in queues:
-                queue.review_cramped()
+                queue.review_short_of_room()
             # Nodes also count outputs that do not wait for the destination, such as refused ones.
             self.excused = [
                 queue.id
                 for queue in queues
                 if queue.campaign.root not in context.backed_up
-                and any(run.cramped_since <= now - EXCUSE_EVERY_S for run in queue.cramped)
+                and any(
+                    run.short_of_room_since <= now - EXCUSE_EVERY_S for run in queue.short_of_room
+                )
             ]
         context.wake(self._looked_at + EXCUSE_EVERY_S)
 
 
 def _is_paced(campaign: Campaign) -> bool:
-    """A turnover paces those that a step reads."""
+    """`IntermediateOutputs` paces the campaigns that a step reads."""
     drops = campaign.destination is not None and campaign.destination.drop
     return drops and not campaign.ended and not passes_through(campaign.root)

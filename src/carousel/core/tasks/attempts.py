@@ -13,7 +13,7 @@ import numpy as np
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.suspicion import HostState, Spell
+from carousel.core.catalog.suspicion import BreakerTrip, HostState
 from carousel.core.durations import Durations
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import Presence
@@ -86,8 +86,10 @@ class TaskQueue(Backlog):
         self.outlasted = False  # at the last look, no worker had the time for an outlasting task
         self.missing: dict[int, int] = {}  # task: at least this many inputs are yet to be staged
         self.runs: dict[int, tuple[Run, ...]] = {}  # by task, in order of assignment
-        self.cramped: dict[Run, int] = {}  # attempts whose outputs, of these sizes, wait for room
-        self.cramped_after: int | None = None  # its commits, when an output last began to wait
+        # Attempts whose outputs, of these sizes, wait for room.
+        self.short_of_room: dict[Run, int] = {}
+        # Its commits, when an output last began to wait.
+        self.short_of_room_after: int | None = None
         self.comes_last = False  # at a free slot, while such attempts give theirs up
         self.tries: dict[int, int] = {}  # task: attempts that have started and are over
         self.deaths: dict[int, int] = {}  # task: workers that have died while they ran it
@@ -229,8 +231,8 @@ class TaskQueue(Backlog):
     @property
     def probing(self) -> bool:
         """Its breaker has quick probes left, or awaits a task that has yet to fail."""
-        breaker, scout = self.breaker, self.breaker.scout
-        coming = [scout] if scout is not None and breaker.scout_has_room else []
+        breaker, probe_read = self.breaker, self.breaker.probe_read
+        coming = [probe_read] if probe_read is not None and breaker.probe_read_has_room else []
         return any(
             task not in breaker.failed and not self.campaign.state_at[task]
             for task in (*self.runs, *coming)
@@ -241,7 +243,7 @@ class TaskQueue(Backlog):
 
     @property
     def troubled(self) -> bool:
-        return bool(self.held or self.breaker.tripped or self.cramped)
+        return bool(self.held or self.breaker.tripped or self.short_of_room)
 
     def count_held(self) -> int:
         return sum(self.campaign.facts.counts[TaskState.HELD : TaskState.DEFERRED])
@@ -288,25 +290,25 @@ class TaskQueue(Backlog):
     @property
     def finds_no_room(self) -> bool:
         """An output has had to wait since its last commit."""
-        return self.cramped_after == self.campaign.facts.counts[TaskState.COMMITTED]
+        return self.short_of_room_after == self.campaign.facts.counts[TaskState.COMMITTED]
 
-    def note_cramped(self, run: "Run", size_bytes: int | None, now: float) -> None:
+    def note_short_of_room(self, run: "Run", size_bytes: int | None, now: float) -> None:
         if size_bytes is None:
-            self.cramped.pop(run, None)
-            run.cramped_since, self.cramped_after = math.inf, None
+            self.short_of_room.pop(run, None)
+            run.short_of_room_since, self.short_of_room_after = math.inf, None
             return
-        self.cramped[run] = size_bytes
-        if run.cramped_since == math.inf:
-            run.cramped_since = now
-            self.cramped_after = self.campaign.facts.counts[TaskState.COMMITTED]
+        self.short_of_room[run] = size_bytes
+        if run.short_of_room_since == math.inf:
+            run.short_of_room_since = now
+            self.short_of_room_after = self.campaign.facts.counts[TaskState.COMMITTED]
 
-    def review_cramped(self) -> None:
+    def review_short_of_room(self) -> None:
         """Forget the attempts that have ended."""
-        for run in [run for run in self.cramped if run not in self.runs.get(run.task, ())]:
-            del self.cramped[run]
+        for run in [run for run in self.short_of_room if run not in self.runs.get(run.task, ())]:
+            del self.short_of_room[run]
 
-    def take_cramped(self) -> list["Run"]:
-        runs, self.cramped = list(self.cramped), {}
+    def take_short_of_room(self) -> list["Run"]:
+        runs, self.short_of_room = list(self.short_of_room), {}
         return runs
 
     def find_inputs_with(self, find: Callable[[int], list[Input] | None]) -> None:
@@ -325,8 +327,8 @@ class TaskQueue(Backlog):
     def probe_at(self, when: float) -> None:
         self.breaker.probe_at = when
 
-    def scout_with(self, spell: Spell, has_room: bool) -> None:
-        self.breaker.spell, self.breaker.scout_has_room = spell, has_room
+    def probe_read_with(self, trip: BreakerTrip, has_room: bool) -> None:
+        self.breaker.trip, self.breaker.probe_read_has_room = trip, has_room
 
 
 class Host:
@@ -341,7 +343,7 @@ class Host:
         self.strikes: list[int] = []  # attempts on which a task failed for the first time
         self.failing_from = 0  # the next attempt, when it was last barred
         self.barred: dict[int, float] = {}  # campaign: until when it gets none of its tasks
-        self.bars: dict[int, float] = {}  # campaign: its last bar in this bad spell, in run times
+        self.bars: dict[int, float] = {}  # campaign: its last bar in this trip, in run times
 
     @property
     def is_failing(self) -> bool:
@@ -556,7 +558,7 @@ class Run(msgspec.Struct, eq=False):
     is_placed: bool = False  # its host was chosen, so it is not moved
     needs: Resources | None = None  # as they were when it was assigned
     kept_since: float = math.inf  # if it fills a gap: since when its worker has been kept
-    cramped_since: float = math.inf  # if its output waits for room
+    short_of_room_since: float = math.inf  # if its output waits for room
     replaceable_since: float = -math.inf  # by another worker, if for a time none could store
 
 

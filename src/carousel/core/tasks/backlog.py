@@ -197,7 +197,7 @@ class Backlog:
         """The retries have waited long enough for another host."""
         self.again = deque((task, size, ()) for task, size, _ in self.again)
 
-    def probe_first(self, failed: Collection[int], scout: int | None = None) -> None:
+    def probe_first(self, failed: Collection[int], probe_read: int | None = None) -> None:
         """Put a task that has not failed at the head, and one that lies far from the last probe's.
 
         Bad files come up together, so the next in line says least about the release.
@@ -210,11 +210,11 @@ class Backlog:
             return
         start = int(len(ready) * (len(failed) * GOLDEN_RATIO % 1))
         places = []
-        if scout is not None and self.place_at[scout] == QUEUED:
+        if probe_read is not None and self.place_at[probe_read] == QUEUED:
             if self.overflow.count:
-                (chosen := np.zeros(len(self.place), np.uint8))[scout] = 1
+                (chosen := np.zeros(len(self.place), np.uint8))[probe_read] = 1
                 ready += self.overflow.take_out(chosen).tolist()
-            places += [place for place, entry in enumerate(ready) if entry[1] == scout]
+            places += [place for place, entry in enumerate(ready) if entry[1] == probe_read]
         places += [len(ready) - 1] * (len(failed) % 2)  # by turns, the last to be staged
         places += [(start + n) % len(ready) for n in range(min(len(ready), MAX_PROBES_EXAMINED))]
         for place in places:

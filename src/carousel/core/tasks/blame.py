@@ -5,7 +5,7 @@ carries out what `verdicts.py` concludes from it. Until a task's failures are ju
 tried only as often as it could be if all were charged. Then it is parked.
 
 After a run of bad files there may be no later success. So a task that failed both before and after
-the success of a scout (see recall/steering/scouts.py) is judged without one.
+the success of a probe read (see recall/steering/probe_reads.py) is judged without one.
 """
 
 import math
@@ -16,16 +16,17 @@ from itertools import islice
 import numpy as np
 from msgspec.structs import replace
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
+from carousel.common.units import duration
 from carousel.core.buffer.moves import Mover
 from carousel.core.catalog import records as r
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.suspicion import (
     MOST_LOSSES,
     NONE,
+    BreakerTrip,
     Evidence,
     HostState,
-    Spell,
     Suspicion,
     Uncharged,
 )
@@ -47,7 +48,6 @@ from carousel.core.tasks.verdicts import (
 )
 from carousel.core.tasks.workforce import Workforce
 from carousel.protocol.worker import Ended
-from carousel.units import duration
 
 BREAKER_TASKS = 8  # so many tasks failing in a row trip a campaign's breaker
 MAX_DEATHS = 5  # of workers, while they ran one task
@@ -89,9 +89,9 @@ class Blame:
             self._recheck(campaign)
             if campaign in unfinished and unfinished[campaign].active:
                 self._load(queues.all[campaign], tasks)
-        for campaign, spell in site.spells.items():
+        for campaign, trip in site.trips.items():
             if campaign in unfinished:
-                self._begin_spell(queues.all[campaign], spell, 0).seeks_tasks = True
+                self._begin_trip(queues.all[campaign], trip, 0).seeks_tasks = True
 
     def _load(self, queue: TaskQueue, tasks: dict[int, Suspicion]) -> None:
         queue.deaths |= {task: its.deaths for task, its in tasks.items() if its.deaths}
@@ -138,20 +138,20 @@ class Blame:
             if tasks_known and breaker.seeks_tasks:
                 breaker.seeks_tasks = False
                 self._queues.upset()
-            has_success = self._evidence(queue).latest >= breaker.spell.trust_from
+            has_success = self._evidence(queue).latest >= breaker.trip.trust_from
             if has_success or self.workforce.changed:
                 self._judge_campaign(queue)
         self._record_suspicions()
-        self._record_spells()
+        self._record_trips()
 
-    def _record_spells(self) -> None:
+    def _record_trips(self) -> None:
         catalog = self._context.catalog
-        known, changes = catalog.site.spells, dict[int, Spell | None]()
+        known, changes = catalog.site.trips, dict[int, BreakerTrip | None]()
         for campaign in (*known, *self._queues.troubled):
             breaker = self._queues.all[campaign].breaker if campaign in catalog.unfinished else None
-            spell = breaker.spell if breaker and breaker.tripped else None
-            if spell != known.get(campaign):
-                changes[campaign] = spell
+            trip = breaker.trip if breaker and breaker.tripped else None
+            if trip != known.get(campaign):
+                changes[campaign] = trip
         if changes or self._mended:
             mended, self._mended = self._mended, []
             self._context.record(r.Suspected(self._context.now, [], changes, mended))
@@ -220,7 +220,7 @@ class Blame:
         breaker, evidence, now = queue.breaker, self._evidence(queue), self._context.now
         hung_before, breaker.at_work = now - queue.patience_s(self._context.durations), set()
         for run in (run for runs in queue.runs.values() for run in runs):
-            name, is_probe = run.worker.host.name, run.attempt >= breaker.spell.trust_from
+            name, is_probe = run.worker.host.name, run.attempt >= breaker.trip.trust_from
             if NOT_STARTED < run.started < hung_before:
                 if is_probe and not evidence.losses(name):
                     breaker.mute.add(name)
@@ -236,7 +236,7 @@ class Blame:
         """Update a tripped breaker's state, and reserve a clean host's slot for a probe."""
         breaker, evidence, workforce = queue.breaker, self._evidence(queue), self.workforce
         usable = (worker.host.name for worker in workforce.able(queue) if worker.usable)
-        tripped_from = breaker.spell.trust_from
+        tripped_from = breaker.trip.trust_from
         state = campaign_state(evidence, tripped_from, breaker.at_work, usable, breaker.mute)
         if state is not breaker.state:
             breaker.state = state
@@ -244,7 +244,7 @@ class Blame:
         if state is not CampaignState.PARTLY:
             breaker.at_work.clear()
         if state is CampaignState.SOUND:
-            self._end_spell(queue)
+            self._end_trip(queue)
 
         def is_clean(worker: Worker) -> bool:
             return worker.host.name not in breaker.mute and not evidence.losses(worker.host.name)
@@ -255,18 +255,18 @@ class Blame:
         workers = list(islice(clean, MOST_HOSTS_ASKED))
         workforce.reservations.reserve(queue, None, workers, self._context.now)
 
-    def _begin_spell(self, queue: TaskQueue, spell: Spell, failure_s: float) -> Breaker:
-        breaker = queue.breaker = Breaker(spell, tripped=True, state=CampaignState.FAILING)
+    def _begin_trip(self, queue: TaskQueue, trip: BreakerTrip, failure_s: float) -> Breaker:
+        breaker = queue.breaker = Breaker(trip, tripped=True, state=CampaignState.FAILING)
         breaker.quick_probes, breaker.pause_s = QUICK_PROBES, max(self._run_s(queue), failure_s)
         breaker.probe_at = breaker.tripped_at = self._context.now
         return breaker
 
-    def _end_spell(self, queue: TaskQueue) -> None:
-        failed, scout = queue.breaker.failed, queue.breaker.scout
+    def _end_trip(self, queue: TaskQueue) -> None:
+        failed, probe_read = queue.breaker.failed, queue.breaker.probe_read
         self._clear(queue)
         queue.suspect[list(failed)] = True  # if they are bad files, they must not trip it again
-        if scout is not None and queue.campaign.state_at[scout] == TaskState.COMMITTED:
-            queue.breaker.accused = failed - {scout}
+        if probe_read is not None and queue.campaign.state_at[probe_read] == TaskState.COMMITTED:
+            queue.breaker.accused = failed - {probe_read}
 
     def _review_accused(self, queue: TaskQueue) -> None:
         """If one succeeds, it was an outage after all. One that waits for an input is let off."""
@@ -310,7 +310,7 @@ class Blame:
         for task in self._uncharged.pop(queue.id, ()):
             queue.suspect_at[task] = queue.campaign.failures_at[task] > 0
             self._unpark(queue, task)
-        queue.breaker = Breaker(Spell(self._context.next_id))
+        queue.breaker = Breaker(BreakerTrip(self._context.next_id))
         for host in self.workforce.hosts.values():
             host.barred.pop(queue.id, None)
         self.workforce.recount()
@@ -357,7 +357,7 @@ class Blame:
         ] > 1
         is_failure = ended.outcome == "failed" and not temporary
         is_current = ended.revision == queue.campaign.revision and (
-            queue.breaker.tripped or run.attempt >= queue.breaker.spell.trust_from
+            queue.breaker.tripped or run.attempt >= queue.breaker.trip.trust_from
         )
         # A first limit may be too low for every task, with nothing wrong with the release.
         may_grow = gets_more and spec.retries and run.task not in queue.campaign.facts.shortfalls
@@ -442,10 +442,10 @@ class Blame:
         if breaker.tripped or queue.suspect_at[run.task]:
             return False
         queue.suspect_at[run.task], evidence = True, self._evidence(queue)
-        # A host that failed in the last spell, or fails while others succeed, says nothing about
+        # A host that failed in the last trip, or fails while others succeed, says nothing about
         # the release. The last host that is left has to be believed.
         losses = evidence.losses(host.name).values()
-        is_doubted = min(losses, default=math.inf) < breaker.spell.trust_from
+        is_doubted = min(losses, default=math.inf) < breaker.trip.trust_from
         has_others = queue.hosts > 1 or queue.id in host.barred
         if has_others and (is_doubted or _only_fails(evidence, host)):
             return False
@@ -460,7 +460,7 @@ class Blame:
         queue.unpark(task)
         if queue.campaign.state_at[task] or not queue.live:
             return
-        is_current = run.attempt >= breaker.spell.trust_from
+        is_current = run.attempt >= breaker.trip.trust_from
         if breaker.tripped:
             breaker.failed.add(task)
             was_the_last = breaker.at_work == {host.name}
@@ -499,7 +499,7 @@ class Blame:
     def _trip(self, queue: TaskQueue, seconds: float) -> None:
         failed = set(self._uncharged.get(queue.id, ()))
         self._clear(queue)
-        self._begin_spell(queue, queue.breaker.spell, seconds).failed = failed
+        self._begin_trip(queue, queue.breaker.trip, seconds).failed = failed
         self._queues.note_trouble(queue)
         self._find_hosts_at_work(queue)
         self._judge_campaign(queue)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from carousel.core.catalog.suspicion import Spell
+from carousel.core.catalog.suspicion import BreakerTrip
 from carousel.core.tasks.verdicts import CampaignState
 
 # Of the attempts handed out since the streak began. Failures are often quick, so a streak alone
@@ -24,10 +24,11 @@ class Strike(NamedTuple):
 class Breaker:
     """One campaign's breaker. Tripping or closing it makes a new `Breaker`."""
 
-    spell: Spell = field(default_factory=Spell)  # attempts before its `trust_from` say nothing
+    # Attempts before its `trust_from` say nothing.
+    trip: BreakerTrip = field(default_factory=BreakerTrip)
     tripped: bool = False
     streak: list[Strike] = field(default_factory=list)
-    # They failed before a scout succeeded. If they fail after it too, it is their own doing.
+    # They failed before a probe read succeeded. If they fail after it too, it is their own doing.
     accused: set[int] = field(default_factory=set)
     # The rest is for a breaker that has tripped. `Blame` derives the first two from the evidence.
     state: CampaignState = CampaignState.SOUND
@@ -41,11 +42,11 @@ class Breaker:
     probe_at: float = 0
     tripped_at: float = 0
     seeks_tasks: bool = False  # a new leader has yet to find those that are staged
-    scout_has_room: bool = False  # in the buffer
+    probe_read_has_room: bool = False  # in the buffer
 
     @property
-    def scout(self) -> int | None:
-        return self.spell.scout
+    def probe_read(self) -> int | None:
+        return self.trip.probe_read
 
     def strike(self, strike: Strike, success: int, assigned: int, tasks: int, hosts: int) -> bool:
         """Return whether nearly all since that success has failed, for enough tasks and hosts."""

@@ -383,7 +383,7 @@ class Dispatcher:
             if shared:
                 most = min(most, -(-count // TURNS_PER_WORKER))
             if most and probing and not (queue.again and queue.again[0][0] in queue.least_s):
-                queue.probe_first(breaker.failed, breaker.scout)
+                queue.probe_first(breaker.failed, breaker.probe_read)
             elif most and queue.again:
                 queue.retry_first(worker.host.name)
             if not (most and ready):

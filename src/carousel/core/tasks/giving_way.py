@@ -35,11 +35,13 @@ class GivingWay:
         """After dispatch."""
         self._review_going()
         context = self._context
-        if not (queues := [queue for queue in self._queues.troubled.values() if queue.cramped]):
+        if not (
+            queues := [queue for queue in self._queues.troubled.values() if queue.short_of_room]
+        ):
             return
         for root in context.backed_up:  # it is held back until its destination has made room
             for member in root.family:
-                self._queues.all[member.id].cramped_after = None
+                self._queues.all[member.id].short_of_room_after = None
         if due := context.now >= self._looked_at + LOOK_EVERY_S:
             self._looked_at = context.now
         context.wake(self._looked_at + LOOK_EVERY_S)
@@ -89,12 +91,12 @@ class GivingWay:
         return max(queue.times.typical_s or 0, self._context.durations.stall_s)
 
     def _overdue(self, queue: TaskQueue) -> list[Run]:
-        queue.review_cramped()
+        queue.review_short_of_room()
         since = self._context.now - self._patience_s(queue)
         return [
             run
-            for run in queue.cramped
-            if run.cramped_since <= since and run.in_slot and run.worker.usable
+            for run in queue.short_of_room
+            if run.short_of_room_since <= since and run.in_slot and run.worker.usable
         ]
 
     def _in_the_way(self, other: TaskQueue, overdue: Iterable[Run]) -> list[Run]:

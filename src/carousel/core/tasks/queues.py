@@ -56,8 +56,9 @@ class TaskQueues:
         self.known = 0  # how many campaigns it has been told of
         self.on_tape: dict[int, TaskQueue] = {}  # those that may yet read a file
         self.live: dict[int, TaskQueue] = {}  # of those
-        self.seats: set[int] = set()  # campaigns that are in the sweep whenever they are live
-        self.swept: dict[int, TaskQueue] = {}  # the live ones with a seat
+        # Campaigns that are in the sweep whenever they are live.
+        self.sweep_places: set[int] = set()
+        self.swept: dict[int, TaskQueue] = {}  # the live ones with a place
         self.requests: dict[int, TaskQueue] = {}  # the live ones without
         self.booked: dict[int, TaskQueue] = {}  # the requests with several inputs a task
         # The live ones and the live steps, but for requests that have nothing staged or running.
@@ -154,25 +155,25 @@ class TaskQueues:
             self.let_sleep(queue)
         self.upset(queue)
 
-    def seat(self, queue: TaskQueue) -> None:
-        self.seats.add(queue.id)
+    def enrol(self, queue: TaskQueue) -> None:
+        self.sweep_places.add(queue.id)
         if queue.live:
             self.start(queue)
 
-    def unseat(self, queue: TaskQueue) -> None:
-        """Free the seat of a campaign that has no claims."""
-        self.seats.discard(queue.id)
+    def unenrol(self, queue: TaskQueue) -> None:
+        """Free the place of a campaign that has no claims."""
+        self.sweep_places.discard(queue.id)
         self._file(queue)
 
     def _file(self, queue: TaskQueue) -> None:
         for table in (self.swept, self.requests, self.booked):
             table.pop(queue.id, None)
         if queue.live:
-            (self.swept if queue.id in self.seats else self.requests)[queue.id] = queue
-            if not (queue.single or queue.id in self.seats):
+            (self.swept if queue.id in self.sweep_places else self.requests)[queue.id] = queue
+            if not (queue.single or queue.id in self.sweep_places):
                 self.booked[queue.id] = queue
 
-    def stir(self, queue: TaskQueue) -> None:
+    def mark_dirty(self, queue: TaskQueue) -> None:
         """Have a request looked after again, since one of its tasks is under way."""
         if queue.live:
             self.running[queue.id] = queue
@@ -195,7 +196,7 @@ class TaskQueues:
         if queue.id not in self.on_tape or _may_read(queue.campaign):
             return False
         self.stop(queue)
-        self.unseat(queue)
+        self.unenrol(queue)
         del self.on_tape[queue.id]
         if not queue.campaign.step:
             self.all.let_go(queue.id)
@@ -439,7 +440,7 @@ class TaskQueues:
             return False
         queue.rest(task, size := self.input_bytes(queue, task), until, for_input=for_input)
         self.churn_bytes += size
-        self.stir(queue)
+        self.mark_dirty(queue)
         return True
 
     def wake(self, queue: TaskQueue, task: int, *avoid: str) -> None:
@@ -459,7 +460,7 @@ class TaskQueues:
     def reopen(self, queue: TaskQueue, tasks: Ints, *, suspect: Flags | bool = True) -> None:
         queue.missing.clear()
         queue.suspect[tasks] |= suspect
-        if queue.campaign.reads_tape:  # or else its feeder queues them
+        if queue.campaign.reads_tape:  # or else its `StepTaskQueue` queues them
             self.offer(queue, tasks)
 
     def close(self, queue: TaskQueue, tasks: Ints) -> None:

@@ -5,7 +5,8 @@ from dataclasses import dataclass
 from itertools import islice
 from shlex import join
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
+from carousel.common.units import count, duration
 from carousel.core.catalog.suspicion import NONE
 from carousel.core.context import Context
 from carousel.core.tasks.attempts import Run, TaskQueue
@@ -13,7 +14,6 @@ from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.verdicts import MOST_HOSTS_ASKED
 from carousel.core.tasks.workforce import Workforce
 from carousel.protocol.alarms import Alarm
-from carousel.units import count, duration
 
 # From the start of a failed attempt to that of the next, the first pause is at least this
 # share of the typical run time. So three retries span half a minute, or

@@ -243,7 +243,9 @@ class UsualFailures:
             run
             for runs in wait.queue.runs.values()
             for run in runs
-            if run.in_slot and run.cramped_since == math.inf and run.worker.presence.state is UP
+            if run.in_slot
+            and run.short_of_room_since == math.inf
+            and run.worker.presence.state is UP
             if began_after < (now if run.started == NOT_STARTED else run.started) < began_before
         ]
 

@@ -12,7 +12,7 @@ from carousel.core.tasks.attempts import TaskQueue
 def void_forerunners(context: Context, queue: TaskQueue) -> None:
     """For each task whose output waits for room: the attempts before all that are running."""
     campaign, floors = queue.campaign, {}
-    for run in queue.cramped:
+    for run in queue.short_of_room:
         floor = min(each.attempt for each in queue.runs[run.task])
         if campaign.can_win(run.task, floor - 1):
             floors[run.task] = floor

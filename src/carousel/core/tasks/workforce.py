@@ -180,7 +180,7 @@ class Workforce:
         if report.results:
             report.results = self.screen(worker, report.results)
             self._offered(worker, report.results)
-        if report.ended or report.cramped or report.draining:
+        if report.ended or report.short_of_room or report.draining:
             self._troubled(worker, report)
         if widened := report.extra != worker.extra:
             worker.widen(report.extra)
@@ -194,9 +194,9 @@ class Workforce:
         for ended in report.ended:
             if run := worker.runs.get(ended.attempt):
                 self.end(run, ended)
-        for waiting in report.cramped:
+        for waiting in report.short_of_room:
             if run := worker.runs.get(waiting.attempt):
-                run.queue.note_cramped(run, waiting.size, self._context.now)
+                run.queue.note_short_of_room(run, waiting.size, self._context.now)
                 self._queues.note_trouble(run.queue)
 
     def end(self, run: Run, ended: Ended) -> None:
@@ -427,7 +427,7 @@ class Workforce:
                 size = self._queues.input_bytes(queue, held.task)
                 worker.take(held.attempt, queue, [(0, held.task, size)])
                 run = worker.runs[held.attempt]
-                self._queues.stir(queue)
+                self._queues.mark_dirty(queue)
             if held.running_s >= 0:
                 run.started = self._context.now - held.running_s
             if not queue.campaign.can_win(run.task, run.attempt):

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from carousel.common.units import duration
 from carousel.core.blocks import attempts, endings, libraries, reads
 from carousel.core.blocks.look import Look
 from carousel.core.blocks.waits import Wait
@@ -15,7 +16,6 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.views import peers
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import Status, Why
-from carousel.units import duration
 
 MAX_NAMED = 3
 _OF_NODES = ("storage_awaited", "storage_away", "node_out_of_reach")

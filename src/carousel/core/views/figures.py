@@ -10,6 +10,7 @@ from typing import Literal
 
 import numpy as np
 
+from carousel.common.units import count, duration, moment, size
 from carousel.core.blocks import kinds
 from carousel.core.blocks.libraries import outage
 from carousel.core.blocks.look import Look, Observed
@@ -34,7 +35,6 @@ from carousel.core.views.wanted import WantedSlots
 from carousel.protocol import status as s
 from carousel.protocol.base import first_id
 from carousel.protocol.tape import Drive, is_tranche, qualified
-from carousel.units import count, duration, moment, size
 
 RATE_MARKS = 32  # rates are taken over this many rounds: about eight run times
 MAX_HUNGRY = 100  # campaigns by which a free slot is judged to be starved
@@ -504,7 +504,7 @@ class Figures:
         elif node.away:
             state = "away"
         elif facts.draining:
-            state = "draining"  # only the outputs' keeper can tell when it is drained
+            state = "draining"  # only `ReplicaManager` can tell when it is drained
         return s.NodeStatus(
             name=facts.name,
             url=facts.url,

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 
+from carousel.common.units import size
 from carousel.core.context import Context
 from carousel.core.peers.absence import absence, named
 from carousel.core.peers.node import LiveNode
@@ -9,7 +10,6 @@ from carousel.core.peers.presence import UP, Kind, Presence
 from carousel.protocol.alarms import Alarm, unreached
 from carousel.protocol.status import TapeServiceStatus
 from carousel.protocol.tape import TAPE
-from carousel.units import size
 
 HELPS = ("carousel status --all",)
 
@@ -44,13 +44,14 @@ def alarms(context: Context, workers: Iterable[Presence]) -> Iterator[Alarm]:
             message = (
                 f"the disk of storage node {node.facts.name} has room to stage "
                 f"{size(node.disk_bytes)}, and its share of the cap is {size(share_bytes)}: "
-                "make room there, or lower its buffer_bytes in cluster.toml"
+                "free space on the disk of its data folder, which other programs' files may fill, "
+                "or lower its buffer_bytes in cluster.toml"
             )
             yield Alarm("disk_too_small", node.facts.name, message, HELPS)
     library_of = context.settings.tape_services
     for library in context.presences.on_duty:
-        crew = [it for it in of[Kind.TAPE].values() if library_of.get(it.name) == library]
-        yield from _of_tape(context, crew, before)
+        services = [it for it in of[Kind.TAPE].values() if library_of.get(it.name) == library]
+        yield from _of_tape(context, services, before)
     for name in [
         n for n, it in of[Kind.TAPE].items() if it.peer and n not in library_of and it.standby
     ]:

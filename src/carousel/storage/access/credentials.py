@@ -19,12 +19,12 @@ from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding
 from OpenSSL import crypto
 
+from carousel.common.units import duration, moment
 from carousel.config import DoorConfig
 from carousel.errors import BadInput
 from carousel.net import security
-from carousel.storage import wire
 from carousel.storage.access import programs, revocation
-from carousel.units import duration, moment
+from carousel.transfer import wire
 
 log = logging.getLogger(__name__)
 

@@ -6,8 +6,8 @@ import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
-from carousel import files
-from carousel.units import duration
+from carousel.common import files
+from carousel.common.units import duration
 
 MAX_ERROR_CHARACTERS = 200
 _REAPING_TRIES, _REAPING_PAUSE_S = 1_000, 0.01
@@ -40,7 +40,7 @@ async def run(
     tether, ours = os.pipe()
     with (
         open(tether, "rb") as stdin,
-        open(ours, "wb"),
+        open(ours, "wb") as held,
         open(files.in_memory("stdout"), "w+b") as stdout,
         open(files.in_memory("stderr"), "w+b") as stderr,
     ):
@@ -60,6 +60,9 @@ async def run(
             status = await asyncio.wait_for(process.wait(), timeout_s)
         except TimeoutError:
             raise ProgramFailed(f"{what} has not ended in {duration(timeout_s or 0)}") from None
+        finally:  # the caller may rely on it that the program has no further effect
+            held.close()
+            await process.wait()
         stdout.seek(0)
         stderr.seek(0)
         if not status:

@@ -13,6 +13,7 @@ import struct
 import time
 from typing import NamedTuple
 
+from carousel.common.units import duration
 from carousel.storage.xrootd import calls
 from carousel.storage.xrootd.calls import (
     Abort,
@@ -25,7 +26,6 @@ from carousel.storage.xrootd.calls import (
     NotSent,
     Redirected,
 )
-from carousel.units import duration
 
 MAX_ANSWER_BYTES = 256 << 20  # a listing of several million names
 # Names and numbers are those of XProtocol.hh.

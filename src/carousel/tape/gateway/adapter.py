@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple, Protocol
 
 from carousel.errors import CarouselError
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage.client import Source
+from carousel.transfer.client import Source
 
 Download = tuple[AsyncIterator[bytes], int]  # a file's bytes, and the site's adler32 or NO_CHECKSUM
 

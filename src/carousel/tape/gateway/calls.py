@@ -12,7 +12,7 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 from carousel.errors import BadInput, CarouselError, Forbidden, TooFast, Unavailable
 from carousel.protocol.tape import ObstacleKind
 from carousel.tape.gateway.adapter import Adapter, NotDone, Refused, ReplyLost

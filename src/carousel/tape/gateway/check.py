@@ -8,12 +8,12 @@ from collections.abc import Callable
 
 import msgspec
 
-from carousel import units
-from carousel.backoff import Backoff
+from carousel.common import units
+from carousel.common.backoff import Backoff
 from carousel.errors import BadInput, CarouselError, Corrupt, Unavailable
 from carousel.protocol.base import NO_CHECKSUM
-from carousel.storage.client import SourceBroke
 from carousel.tape.gateway.adapter import Adapter, Location, NotDone, Refused, ReplyLost
+from carousel.transfer.wire import SourceBroke
 
 FIRST_PAUSE_S = 0.1
 

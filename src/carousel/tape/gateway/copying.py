@@ -9,22 +9,23 @@ from collections.abc import AsyncIterator
 
 import msgspec
 
-from carousel.eventlog import EventLog
+from carousel.common.eventlog import EventLog
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.tape import Read, ReadFailure
-from carousel.storage.client import SMALL_BYTES, SourceBroke
-from carousel.tape.courier import Courier
+from carousel.tape.copy_sender import CopySender
 from carousel.tape.gateway.adapter import Adapter
+from carousel.transfer.client import SMALL_BYTES
+from carousel.transfer.wire import SourceBroke
 
 SMALL_DOWNLOADS = 64  # at once
 
 
 class Copier:
     def __init__(
-        self, site: Adapter, courier: Courier, events: EventLog, hands_over: bool = False
+        self, site: Adapter, copy_sender: CopySender, events: EventLog, hands_over: bool = False
     ) -> None:
         self._hands_over = hands_over  # the file stays at the site, and its node pins it
-        self._site, self._courier, self._events = site, courier, events
+        self._site, self._copy_sender, self._events = site, copy_sender, events
         self._small = asyncio.Semaphore(SMALL_DOWNLOADS)
 
     async def copy(self, read: Read, path: str) -> ReadFailure | None:
@@ -32,7 +33,7 @@ class Copier:
 
         Raises SourceBroke only while the node has not begun the copy, which can be tried again.
         """
-        if self._courier.is_down(read.node):
+        if self._copy_sender.is_down(read.node):
             return ReadFailure(read.copy, "node", f"storage node {read.node} is out of reach")
         if not read.size and (size := await self._site.size(path)):  # it was not staged
             detail = f"{path} has {size:,} bytes at the site, and 0 in the inventory"
@@ -41,7 +42,7 @@ class Copier:
         try:
             if read.size > SMALL_BYTES or self._hands_over:
                 self._events.flush()  # the order outlives this process
-                return await self._courier.deliver(read, await self._site.source(path))
+                return await self._copy_sender.deliver(read, await self._site.source(path))
             download = self._site.download(path, checksum=read.adler32 == NO_CHECKSUM)
             async with self._small, download as (chunks, adler32):
                 data = await _head(chunks, read.size + 1)
@@ -53,7 +54,7 @@ class Copier:
             return ReadFailure(read.copy, "missing", detail)
         if read.adler32 == NO_CHECKSUM:
             read = msgspec.structs.replace(read, adler32=adler32)
-        return await self._courier.deliver(read, data)
+        return await self._copy_sender.deliver(read, data)
 
 
 async def _head(chunks: AsyncIterator[bytes], most_bytes: int) -> bytes:

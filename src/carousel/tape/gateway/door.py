@@ -16,9 +16,10 @@ from carousel.errors import BadInput, Forbidden, TooFast, Unavailable
 from carousel.net import http
 from carousel.storage import pull
 from carousel.storage.access.credentials import Credentials
-from carousel.storage.client import Source, SourceBroke
 from carousel.tape.gateway import propfind
 from carousel.tape.gateway.adapter import Download, NotDone, Page, Refused
+from carousel.transfer.client import Source
+from carousel.transfer.wire import SourceBroke
 
 COPY_TIMEOUT = aiohttp.ClientTimeout(sock_connect=30, sock_read=pull.SILENCE_S)
 # Less than servers keep an idle connection: a POST on one that is closing is a lost reply.

@@ -17,9 +17,9 @@ from collections import deque
 from collections.abc import Iterable
 from http import HTTPStatus
 
+from carousel.common.eventlog import EventLog
 from carousel.config import GatewayConfig
 from carousel.errors import TooLarge
-from carousel.eventlog import EventLog
 from carousel.protocol.tape import (
     FAILURES_IN_A_ROW,
     MAX_NAMED,
@@ -30,7 +30,6 @@ from carousel.protocol.tape import (
     TapeHello,
     TapeReport,
 )
-from carousel.storage.client import SourceBroke
 from carousel.tape.backend import Send, hello_of, wait_until
 from carousel.tape.gateway.adapter import Adapter, Location, News, NotDone, Refused, ReplyLost
 from carousel.tape.gateway.calls import Calls
@@ -38,8 +37,9 @@ from carousel.tape.gateway.copying import Copier
 from carousel.tape.gateway.holds import PAUSES, Hold, Holds, by_request
 from carousel.tape.gateway.record import Record
 from carousel.tape.gateway.turns import Job, Turns, Visit
-from carousel.tape.machine import timing_of
 from carousel.tape.online_files import OnlineList
+from carousel.tape.simulator.machine import timing_of
+from carousel.transfer.wire import SourceBroke
 
 log = logging.getLogger(__name__)
 

@@ -16,7 +16,7 @@ from functools import partial
 
 import msgspec
 
-from carousel.backoff import Backoff
+from carousel.common.backoff import Backoff
 from carousel.config import GatewayConfig
 from carousel.errors import TooLarge
 from carousel.protocol.tape import Read

@@ -17,7 +17,7 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from carousel import waits
+from carousel.common import waits
 from carousel.errors import Corrupt
 
 FILE_NAME = "pins.sqlite"

@@ -8,14 +8,14 @@ from pathlib import Path
 
 import msgspec
 
-from carousel import eventlog, files
+from carousel.common import eventlog, files
 from carousel.config import LibraryConfig, RestConfig, TapeConfig
 from carousel.tape import journal as journals
-from carousel.tape.cartridge import Shelf
 from carousel.tape.gateway import record
 from carousel.tape.logs import GATEWAY_LOG, SITE_LOG
 from carousel.tape.rest import dialects
 from carousel.tape.rest.server import HOST
+from carousel.tape.simulator.cartridge import Shelf
 
 TOKEN_FILE, LIBRARY_FILE = "site.token", "site.toml"
 STAGED_PER_DRIVE_S = 5_400  # of its streaming, at full scale

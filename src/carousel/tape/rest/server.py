@@ -14,18 +14,18 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from carousel.common.eventlog import EventLog
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, CarouselError, NotFound, TooFast
-from carousel.eventlog import EventLog
 from carousel.net import accept_queue, http
 from carousel.storage.access.credentials import read_token
-from carousel.tape.cartridge import Extent
 from carousel.tape.gateway.door import canonical
 from carousel.tape.logs import SITE_LOG
-from carousel.tape.machine import chunks_of
 from carousel.tape.rest import schema
 from carousel.tape.rest.dialects import Dialect
 from carousel.tape.rest.site import NO_SUCH_FILE, TapeSite
+from carousel.tape.simulator.cartridge import Extent
+from carousel.tape.simulator.machine import chunks_of
 
 T = TypeVar("T")
 

@@ -19,15 +19,15 @@ from typing import Literal
 import msgspec
 import numpy as np
 
+from carousel.common.eventlog import EventLog
 from carousel.config import LibraryConfig
 from carousel.errors import BadInput, NotFound, TooFast, TooLarge
-from carousel.eventlog import EventLog
 from carousel.protocol.tape import Read, Recall, TapeReport
-from carousel.tape.cartridge import Extent, Shelf
 from carousel.tape.gateway.door import canonical
-from carousel.tape.machine import Machine
 from carousel.tape.rest import schema
 from carousel.tape.rest.dialects import NO_LIMIT, Dialect
+from carousel.tape.simulator.cartridge import Extent, Shelf
+from carousel.tape.simulator.machine import Machine
 
 NO_SUCH_FILE = "No such file or directory"
 DEFAULT_LIFETIME_S = 172_800

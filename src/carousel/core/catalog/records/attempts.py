@@ -1,7 +1,7 @@
 """Records about tasks' states, and the results of their attempts."""
 
 from carousel.core.catalog.records.base import Cause, Record, TaskState
-from carousel.core.catalog.suspicion import Spell, Suspicion
+from carousel.core.catalog.suspicion import BreakerTrip, Suspicion
 from carousel.core.catalog.usual import Usual
 from carousel.protocol.base import Row
 from carousel.protocol.worker import Exceeded, Result
@@ -52,7 +52,7 @@ class Suspected(Record):
     """What is now held against these tasks, and has yet to use up a retry."""
 
     tasks: list[tuple[int, int, Suspicion]]  # each after its campaign
-    spells: dict[int, Spell | None] = {}  # by campaign; None if its spell is over
+    trips: dict[int, BreakerTrip | None] = {}  # by campaign; None if its trip is over
     mended: list[int] = []  # campaigns against whose hosts nothing is held any more
 
 

@@ -51,7 +51,7 @@ class Cause(IntEnum):
     DISSOLVED = 3  # ABANDONED for good: a step's tasks whose outputs form new ones
     READABLE = 4  # OPEN again: none of their inputs is failing any more
     YIELDED = 5  # DEFERRED: see `Yielded`
-    PARENT = 6  # for the sake of a step or its parent: see core/steps/raw.py and riders.py
+    PARENT = 6  # for the sake of a step or its parent: see core/steps/raw.py and early_tasks.py
 
 
 class TaskFlag(IntFlag):
@@ -62,7 +62,7 @@ class TaskFlag(IntFlag):
     HANDED_ON = 16  # never committed by a cancelled redo, and taken over by a later one
     CONDEMNED = 16  # of a step, which hands none on: superseded as bad, and not just made again
     DISSOLVED = 32  # by the Cause of that name
-    RIDES = 32  # of a campaign that reads tape, which dissolves none: see core/steps/riders.py
+    RIDES = 32  # of a campaign that reads tape, which dissolves none: see core/steps/early_tasks.py
     KEPT = 64  # it was owed to a destination that was removed, so it is no intermediate
     REPLACEABLE = 128  # only read, from stored catalogs; it has no effect
     RETRIED = 128  # of a DEFERRED task: it is to be open again as soon as there is room

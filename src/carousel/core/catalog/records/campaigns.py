@@ -189,8 +189,8 @@ class RevisionWithdrawn(Record):
     redo: Redo | None = None  # which any leader can finish
 
 
-class SequelOwed(Record):
-    """Whether a redo of this supplier may still lack its sequel, which any leader can give."""
+class FollowUpOwed(Record, tag="SequelOwed"):
+    """Whether a redo of this supplier may still lack its follow-up, which any leader can give."""
 
     supplier: str
     owed: bool
@@ -214,5 +214,5 @@ AnyCampaignsRecord = (
     | Paused
     | Amended
     | RevisionWithdrawn
-    | SequelOwed
+    | FollowUpOwed
 )

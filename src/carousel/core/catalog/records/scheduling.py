@@ -1,7 +1,7 @@
 """Records about the scheduler's decisions and limits."""
 
+from carousel.common.units import duration
 from carousel.core.catalog.records.base import Record
-from carousel.units import duration
 
 
 class Limited(Record):

@@ -457,10 +457,12 @@ class Drives:
         latest = now + WAIT * self._scale.toll_s
         kept = [it for it in mounts if it.visit.mounted and not self._leaves_by(it, latest)]
         spare = self._guarded.drives_in(library) - len(kept)
+        fed = map(self.mounts.__getitem__, self._visits.feeding_in[library])
+        mounted = [it for it in fed if it.visit.mounted]  # few, where thousands may wait
         for mount in (it for it in mounts if not (it.visit.mounted or self._is_early(it))):
             spare -= 1
             asker = mount.asker if spare < 0 else None
-            if asker and (victim := self._victim(asker, library, mounted=True)):
+            if asker and (victim := self._victim(asker, library, mounted)):
                 self._cut(victim)
                 spare += 1
 
@@ -488,12 +490,15 @@ class Drives:
             return math.inf
         return mount.dry_at + float(leave_s(self._timing(mount), mount.head))
 
-    def _victim(self, need: Need, library: Library, *, mounted: bool = False) -> Mount | None:
+    def _victim(
+        self, need: Need, library: Library, among: list[Mount] | None = None
+    ) -> Mount | None:
         """Return the visit that it costs least to cut short for the campaign."""
         allowed: dict[Need, bool] = {}
         best, chosen, toll_s = math.inf, None, self._scale.toll_s
-        for mount in map(self.mounts.__getitem__, self._visits.feeding_in[library]):
-            if not (turn := mount.turn) or (mounted and not mount.visit.mounted):
+        fed = map(self.mounts.__getitem__, self._visits.feeding_in[library])
+        for mount in fed if among is None else among:
+            if not (turn := mount.turn):
                 continue
             is_queued = not (mount.visit.mounted or turn.is_quick or mount.latest < math.inf)
             if not (is_queued or self._has_read(mount)):

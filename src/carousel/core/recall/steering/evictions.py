@@ -4,22 +4,26 @@ A campaign with `keep_for = "started"` stops no request. A file that a request h
 *spare* if only tasks of such campaigns read it, and none of those tasks is about to start.
 """
 
+from functools import partial
+
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import Copy
 from carousel.core.buffer.verdicts import Verdict
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.needs import OPEN, WAITING, Need
-from carousel.core.recall.steering.room import Room
+from carousel.core.recall.steering.room import Room, request_bytes
+from carousel.core.recall.steering.shares import Shares
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import WIDE_READERS, Readers
 
 SPARE = 1 / 16  # of the cap: the most that is kept of spare files
+MAX_LISTED = 2**20  # inputs: a campaign with more is not looked at as a possible request
 
 
 class Evictions:
@@ -27,21 +31,25 @@ class Evictions:
         self,
         context: Context,
         parts: tuple[Buffer, TaskQueues],
-        rules: tuple[Books, Room],
+        rules: tuple[Books, Room, Shares],
         guarded: Guarded,
     ) -> None:
         self._context, self._catalog, self._files = context, context.catalog, context.catalog.files
-        (self._buffer, self._queues), (self._books, self._room) = parts, rules
+        (self._buffer, self._queues), (self._books, self._room, self._shares) = parts, rules
         self._guarded = guarded
         self._leaving: list[Copy] = []
+        self.may_lack_loans = True  # the buffer has copies that this leader did not order
+        self._is_searching = False
 
     def tick(self) -> None:
         """Evict the oldest spare files, until the rest leave as much room as they take."""
         books, buffer, readers = self._books, self._buffer, self._queues.readers
         self._credit_the_guard()
         lenders = (self._catalog.lends(need.queue.campaign) for need in books.needs.values())
-        if not (books.loans and readers and any(lenders)):
+        if not ((books.loans or self.may_lack_loans) and readers and any(lenders)):
             return
+        if self.may_lack_loans and not self._is_searching:
+            self._search_for_loans()
         loans = np.fromiter(books.loans, np.int32, len(books.loans))
         loans = loans[buffer.servable[loans] & (readers.counts(loans) <= WIDE_READERS)]
         spare = loans[np.isin(loans, self._spare_among(np.sort(loans), readers))]
@@ -51,6 +59,23 @@ class Evictions:
         excess_bytes = spare_bytes.max(initial=0) - min(SPARE * buffer.room_bytes, room_bytes)
         if excess_bytes > 0 and len(spare):
             self._evict(spare[: spare_bytes.searchsorted(excess_bytes) + 1], readers)
+
+    def _search_for_loans(self) -> None:
+        buffer, self.may_lack_loans, self._is_searching = self._buffer, False, True
+        ordered = np.array([(it.file, it.id) for it in buffer.ordered.values()], np.int64)
+        files, copies = (
+            np.concatenate([its, *(store.table.column(name) for store in buffer.stores)])
+            for name, its in zip(("file", "copy"), ordered.reshape(-1, 2).T, strict=True)
+        )
+        self._context.run(partial(_read_for_requests, self._context, files, copies), self._lend)
+
+    def _lend(self, found: list[tuple[Campaign, Ints, Ints]]) -> None:
+        self._is_searching, buffer = False, self._buffer
+        for request, files, copies in found:
+            party = self._shares.party(self._catalog.party_of(request))
+            for file, copy in zip(files.tolist(), copies.tolist(), strict=True):
+                if buffer.counted_at[file] and buffer.by_file[file].id == copy:
+                    self._books.lend(file, party)
 
     def _spare_among(self, files: Ints, readers: Readers) -> Ints:
         """Return those of these sorted files whose every claim is of a task that can do without.
@@ -104,3 +129,32 @@ class Evictions:
         self._leaving = [copy for copy in self._leaving if copy.id in deleting]
         if guard := self._guarded.guard:
             guard.released(self._books.unbooked(gone))
+
+
+def _read_for_requests(
+    context: Context, files: Ints, copies: Ints
+) -> list[tuple[Campaign, Ints, Ints]]:
+    """Return each request with the files and copies that were ordered while it claimed them.
+
+    Copies and attempts are numbered from one counter. So such a copy's number lies between the
+    request's floor and the attempt that won. This runs on another thread.
+    """
+    catalog, order = context.catalog, files.argsort()
+    files, copies, found = files[order].astype(np.int32), copies[order], []
+    for number in catalog.sealing.may_read(files) if len(files) else ():
+        campaign = catalog.campaigns[number]
+        facts, listed = campaign.facts, campaign.tasks
+        most_bytes = request_bytes(context, facts.priority)
+        if facts.input_bytes >= most_bytes and (
+            len(listed.inputs) > MAX_LISTED
+            or catalog.files.bytes_of(distinct(listed.inputs[:])) >= most_bytes
+        ):
+            continue
+        tasks, its = listed.reading(files)
+        its_copies = copies[files.searchsorted(its)]
+        is_open = campaign.state[tasks] <= LAST_CLAIMING  # then `attempt` is the task's own floor
+        is_earlier = its_copies < campaign.attempt[tasks]
+        claimed = np.where(is_open, ~is_earlier & campaign.active, is_earlier)
+        if (claimed := claimed & (its_copies >= facts.floor)).any():
+            found.append((campaign, its[claimed], its_copies[claimed]))
+    return found

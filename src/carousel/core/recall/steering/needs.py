@@ -133,7 +133,7 @@ class Need:
     shared_part: float = 0  # of its unread bytes, what other campaigns read too
     own_part: float = 1  # of those bytes, if each file is split among its readers
     # Its drives.
-    riders: dict["Need", None] = field(default_factory=dict)  # its sweeps open their tasks
+    sharers: dict["Need", None] = field(default_factory=dict)  # its sweeps open their tasks
     drives: int = 0
     parked: int = 0  # of those, the drives that wait for room
     density: float = 1  # the part of the recent reads in its turns that were its own

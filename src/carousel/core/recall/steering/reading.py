@@ -29,7 +29,6 @@ SKIP_AFTER = 32  # files that a sweep leaves out one by one, before it looks ahe
 MAX_PASSED = 2**13  # files that a sweep leaves out in one step, at about 20 microseconds each
 LOOKED_UP = 16, 512  # files whose readers a sweep looks up at a time: at first, and at most
 WINDOW = 64  # files that a sweep of linked tasks books ahead on serpentine tape, to order them
-PASSABLE = Cause.SHARER, Cause.LIBRARY  # a sweep leaves such a task out, and goes on
 
 Rows = tuple[Ints, Ints, Ints, Ints]  # of a sweep: positions, files, campaigns and tasks
 
@@ -76,9 +75,9 @@ class Reading:
         self._queue: tuple[object, dict[int, int]] = None, {}  # see `_places`
 
     def free_for(self, need: Need) -> float:
-        """Return the room for the campaign's sweeps, which open its riders' tasks too."""
-        riders = (it for it in need.riders if it.is_live and it.unready_bytes > it.backlog_bytes)
-        return min(map(self._room.room_for, (need, *riders)))
+        """Return the room for the campaign's sweeps, which open the tasks of its sharers too."""
+        sharers = (it for it in need.sharers if it.is_live and it.unready_bytes > it.backlog_bytes)
+        return min(map(self._room.room_for, (need, *sharers)))
 
     def may_sweep(self, need: Need) -> bool:
         scale = self._scale
@@ -259,7 +258,7 @@ class Reading:
                 if need not in turn.welcome:
                     turn.welcome[need] = not room.is_backed_up(need, 1 / 2)
                     if need.linked and not (need.is_request or self._turns.is_quick(owner)):
-                        owner.riders[need] = None
+                        owner.sharers[need] = None
                 if not turn.welcome[need]:
                     continue
             found = room.try_open(need, task, owner, turn.welcome)
@@ -272,7 +271,7 @@ class Reading:
                 owner.refusal, sharer = found, found.whose.queue
                 if turn.left_at is None and found.cause is Cause.SHARER and sharer.held:
                     turn.left_at = turn.start
-                stopped = stopped if found.cause in PASSABLE else found
+                stopped = stopped if room.is_passable(found) else found
         return stopped
 
     def waits(self, need: Need, task: int, file: int) -> bool:

@@ -76,8 +76,10 @@ class Relief:
                 tasks[need, task], inputs = None, need.queue.campaign.inputs(task)
                 new = [it for it in books.unbooked(inputs) if it not in left]
                 gain, total_bytes = gain - (more := sum(map(size, new))), total_bytes + more
-                is_cramped = 2 * total_bytes > room.room_for(need) or room.is_backed_up(need, 1 / 2)
-                if is_cramped or room.find_sharer(need, new, welcome):
+                is_short_of_room = 2 * total_bytes > room.room_for(need) or room.is_backed_up(
+                    need, 1 / 2
+                )
+                if is_short_of_room or room.find_sharer(need, new, welcome):
                     return list(tasks)[: best[1]]
                 cartridges.update(map(self._media.cartridge, new))
                 for it in inputs:

@@ -8,6 +8,7 @@ from itertools import islice
 
 import numpy as np
 
+from carousel.common.units import duration
 from carousel.core.buffer.copies import Buffer
 from carousel.core.context import Context
 from carousel.core.peers import shares
@@ -16,14 +17,13 @@ from carousel.core.recall.guarded import Lack
 from carousel.core.recall.media import Media
 from carousel.core.recall.replanning import Replanner
 from carousel.core.recall.report import Cause, Obstacle
-from carousel.core.recall.steering.entrance import PromisingEntrance
+from carousel.core.recall.steering.campaign_admission import PromisingAdmissions
 from carousel.core.recall.steering.needs import Need, Party, Refusal
 from carousel.core.recall.steering.room import STALLED
 from carousel.core.recall.steering.steering import Steering
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.queues import TaskQueues
 from carousel.protocol.tape import cartridges_text, count_places
-from carousel.units import duration
 
 MAX_NAMED = 3
 IDLE_FRACTION = 1 / 8  # of the buffer: less that stands idle explains no wait for room
@@ -40,7 +40,7 @@ class SteeringReport:
         context: Context,
         parts: tuple[Buffer, TaskQueues, Media],
         steering: Steering,
-        replanner: Replanner[PromisingEntrance],
+        replanner: Replanner[PromisingAdmissions],
         idle_bytes: Callable[[TaskQueue], float],
     ) -> None:
         """`idle_bytes` returns what a campaign keeps until somebody acts."""
@@ -56,7 +56,7 @@ class SteeringReport:
         self._ranked_until = -math.inf
 
     def is_queued(self, queue: TaskQueue) -> bool:
-        return self._replanner.entrance.waits(queue)
+        return self._replanner.admissions.waits(queue)
 
     def is_backed_up(self, queue: TaskQueue) -> bool:
         need = self._books.needs.get(queue.id)
@@ -125,10 +125,10 @@ class SteeringReport:
         return Obstacle(Cause.GRIDLOCK, queues, need_bytes=need_bytes)
 
     def obstacles(self, queue: TaskQueue) -> list[Obstacle]:
-        steering, entrance = self._steering, self._replanner.entrance
-        goes_on = queue.at_work if queue.id in entrance.in_part else queue.open_tasks
+        steering, admissions = self._steering, self._replanner.admissions
+        goes_on = queue.at_work if queue.id in admissions.in_part else queue.open_tasks
         if not queue.live or (self.is_queued(queue) and not goes_on):
-            return [self._at_the_entrance(queue)]
+            return [self._at_the_admissions(queue)]
         need = self._books.needs.get(queue.id)
         if not (need and need.index and steering.plan):
             return [Obstacle(Cause.UNDECIDED)]
@@ -144,7 +144,7 @@ class SteeringReport:
             return [Obstacle(Cause.SLOTS)] * is_full + found
         return list(self._pace(need))
 
-    def _at_the_entrance(self, queue: TaskQueue) -> Obstacle:
+    def _at_the_admissions(self, queue: TaskQueue) -> Obstacle:
         self._rank()
         idle = [it for it in self._idle if it is not queue and self.is_backed_up(it)]
         stalled = (it.queue for it in self._books.linked if it.queue.stalled and it.stops)
@@ -158,6 +158,8 @@ class SteeringReport:
             return [] if self._room.closed else [self._for_room(queue)]
         if not other.is_live:
             return [Obstacle(Cause.UNDECIDED)]
+        if refusal.cause in (Cause.PINS, Cause.TURN) and (sharer := self._stopping_the_line()):
+            return [Obstacle(Cause.SHARER, [sharer], total=True)]
         if other is not need:
             cause = Cause.SHARER if refusal.cause is Cause.ROOM else refusal.cause
             self._rank()  # while others free room, the files that the two share may come to fit
@@ -169,6 +171,13 @@ class SteeringReport:
         if self._room.is_backed_up(need, 1 / 2):
             return [Obstacle(Cause.SLOTS)]  # its own backlog, or that of its like in its pools
         return [self._for_room(queue)]
+
+    def _stopping_the_line(self) -> TaskQueue | None:
+        """Return the sick sharer that holds up the line's first task, while nothing moves."""
+        if not (sharers := self._steering.sharers_in_the_way()):
+            return None
+        self._rank()
+        return sharers[0] if self._is_quiet else None
 
     def _for_room(self, queue: TaskQueue) -> Obstacle:
         self._rank()
@@ -201,12 +210,12 @@ class SteeringReport:
         is_slow &= queue.open_tasks > queue.slots and queue.max_running > queue.slots
         is_slow &= need.is_request or 2 * len(queue.runs) >= queue.slots
         is_fed = need.backlog_bytes > queue.held_bytes and self._is_pool_full(queue)
-        is_cramped = need in self._steering.turns.sleeping or not self._room.room_for(need)
+        is_short_of_room = need in self._steering.turns.sleeping or not self._room.room_for(need)
         if is_slow or is_fed:
             yield Obstacle(Cause.SLOTS)
         if is_quick:
             yield self._of_request(need)
-        elif need.parked or (self._steering.lack is Lack.ROOM and is_cramped):
+        elif need.parked or (self._steering.lack is Lack.ROOM and is_short_of_room):
             yield self._for_room(queue)
         elif self._steering.visitors.mounts and not (is_slow and is_fed):
             yield Obstacle(Cause.DRIVES, rivals, share=share)

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
-from carousel.core.catalog.shelved import start_and_size
+from carousel.core.catalog.paged_out import start_and_size
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints, distinct
 from carousel.core.recall.guarded import Guarded
@@ -631,6 +631,14 @@ class Room:
                 return Refusal(Cause.TURN, need)
         return None if self._is_granted(new) else Refusal(Cause.TURN, need)
 
+    def is_passable(self, refusal: Refusal) -> bool:
+        """Return whether a sweep leaves the task out and goes on. It does not stop for the line
+        while a sharer holds the line up.
+        """
+        if refusal.cause in (Cause.PINS, Cause.TURN):
+            return bool(self._guarded.sharers_in_the_way())
+        return refusal.cause in (Cause.SHARER, Cause.LIBRARY)
+
     def _is_crowded(self, sharer: Need) -> bool:
         """Return whether no more pins may be made by passing the tasks that a sharer holds up."""
         most = SPILL_BUSY if sharer.queue.standing else IDLE
@@ -709,3 +717,9 @@ class Room:
         else:
             first = need.order.first_unpassed(need.marks) if need.order else None
         return (first[0], need, first[1]) if first else None
+
+
+def request_bytes(context: Context, priority: int) -> float:
+    """A campaign of this priority is a request if it has less input."""
+    limit_bytes = context.catalog.site.buffer_limit_bytes or math.inf
+    return REQUEST * min(context.settings.cap_bytes, limit_bytes) * (2 if priority > 0 else 1)

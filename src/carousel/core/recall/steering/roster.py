@@ -4,8 +4,6 @@ from collections import Counter
 from collections.abc import Iterable
 from functools import partial
 
-import numpy as np
-
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints
 from carousel.core.recall.media import Media
@@ -13,7 +11,7 @@ from carousel.core.recall.steering.balance import Balance
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.index import Index, make_index
 from carousel.core.recall.steering.needs import Account, Need
-from carousel.core.recall.steering.room import REQUEST, Room
+from carousel.core.recall.steering.room import Room, request_bytes
 from carousel.core.recall.steering.routes import Routes
 from carousel.core.recall.steering.shares import Shares
 from carousel.core.recall.steering.turns import Turns
@@ -113,9 +111,7 @@ class Roster:
             need.party.need_s -= need.load_s
             need.party, need.load_s = party, 0
             party.campaigns += 1
-        site = self._context.catalog.site
-        cap_bytes = min(self._context.settings.cap_bytes, site.buffer_limit_bytes or np.inf)
-        most_bytes = REQUEST * cap_bytes * (2 if facts.priority > 0 else 1)
+        most_bytes = request_bytes(self._context, facts.priority)
         self._classify(need, facts.input_bytes * queue.distinct < most_bytes)
         if need.is_request and not need.index:
             room.note_request()

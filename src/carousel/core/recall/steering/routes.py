@@ -16,7 +16,7 @@ from carousel.core.recall.steering.balance import Balance
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.index import FEW_TASKS
 from carousel.core.recall.steering.needs import Need, Refusal, Standing
-from carousel.core.recall.steering.reading import ERRAND, PASSABLE, Reading, Turn
+from carousel.core.recall.steering.reading import ERRAND, Reading, Turn
 from carousel.core.recall.steering.room import Room
 from carousel.core.recall.steering.scale import Scale
 from carousel.core.recall.steering.turns import Turns
@@ -111,7 +111,7 @@ class Routes:
             elif isinstance(found := self._begin_or_spill(need, cartridge, stop, tries), Turn):
                 self._reading.look_ahead(need, route[min(at + self._scale.drives, len(route) - 1)])
                 return found
-            elif found and found.cause not in PASSABLE:
+            elif found and not self._room.is_passable(found):
                 return found
             else:
                 tries -= 1
@@ -150,13 +150,13 @@ class Routes:
         order = np.argsort(positions)
         ahead = int(positions[order].searchsorted(turn.start)) % len(order)
         rows = [ahead, len(order) // 2, -1]
-        if need.refusal and need.refusal.cause in PASSABLE:  # any task may be free of the sharer
+        if need.refusal and self._room.is_passable(need.refusal):  # any task may be free of that
             rows += [int(len(order) * (need.nap_s * (n + math.pi) % 1)) for n in range(TRIES)]
         for row in order[rows].tolist():
             found = self._try_open(turn, files.item(row), tasks.item(row))
             if not found and cartridge in need.owed:
                 return turn
-            if not found or found.cause not in PASSABLE:
+            if not found or not self._room.is_passable(found):
                 return found
         return found
 

@@ -21,7 +21,11 @@ class Shares:
         self._pooled_s = defaultdict[str, float](float)  # by group: its needs of 1 to 3 hours
 
     def party_of(self, queue: TaskQueue) -> Party:
-        if (key := queue.parties[1]) not in self._parties:
+        return self.party(queue.parties[1])
+
+    def party(self, key: tuple[object, ...]) -> Party:
+        """`key` is a group and an owner."""
+        if key not in self._parties:
             self._parties[key] = Party(str(key[0]))
             self.divide()
         return self._parties[key]

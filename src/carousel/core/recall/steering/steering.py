@@ -27,13 +27,13 @@ from carousel.core.recall.steering.folder_room import FolderRoom
 from carousel.core.recall.steering.line import Line, draw, first_of
 from carousel.core.recall.steering.needs import OPEN, WAITING, Need
 from carousel.core.recall.steering.orders import Orders
+from carousel.core.recall.steering.probe_reads import ProbeReads
 from carousel.core.recall.steering.reading import Reading
 from carousel.core.recall.steering.relief import Relief
 from carousel.core.recall.steering.room import STALLED, Welcome
 from carousel.core.recall.steering.roster import Roster
 from carousel.core.recall.steering.routes import Routes
 from carousel.core.recall.steering.scale import Scale
-from carousel.core.recall.steering.scouts import Scouts
 from carousel.core.recall.steering.shares import Shares
 from carousel.core.recall.steering.slots import Slots
 from carousel.core.recall.steering.turns import Turns
@@ -78,8 +78,8 @@ class Steering(Guarded):
         )
         self.slots = Slots(context, queues, (books, turns), scale)
         self._relief = Relief(context, media, books, room, scale)
-        self._evictions = Evictions(context, (buffer, queues), (books, room), self)
-        self._scouts = Scouts(self._files, books, room, scale)
+        self._evictions = Evictions(context, (buffer, queues), (books, room, shares), self)
+        self._probe_reads = ProbeReads(self._files, books, room, scale)
         self._retries = Retries(context, buffer, visits, media)
         books.wants_a_drive = self._wants_a_drive
         visits.on_arrival = books.arrived
@@ -93,10 +93,11 @@ class Steering(Guarded):
         self._stalled: dict[Need, None] = {}  # of those that hold room, when last looked for
         self._epoch = 0  # the room's, when the slots were last shared
         self._resting: set[int] = set()  # the cartridges that rested then
-        self._is_stirred = True  # something that limits the visits has changed
+        self._is_dirty = True  # something that limits the visits has changed
         self._knows_backlogs = False  # a new leader has found the tasks that are ready
         self._half_read: Iterator[tuple[Need, int]] | None = None  # an earlier leader's, to open
         self._rescued: object = None  # how things stood when the way out was last sought
+        self._held_up: tuple[object, list[Need]] = None, []  # the line's first task then; by whom
         self._to_wake: dict[Need, None] = {}
         self._wants_a_plan = False
         self.awaits_line: Callable[[], bool] = lambda: False
@@ -245,7 +246,7 @@ class Steering(Guarded):
     # What happens elsewhere.
 
     def reconsider(self) -> None:
-        self._is_stirred = True
+        self._is_dirty = True
         self._context.wake(self._context.now)
 
     def review(self, *, recount: bool = False) -> None:
@@ -298,7 +299,7 @@ class Steering(Guarded):
     def advance(self, *, workers_known: bool) -> None:
         knows_backlogs = workers_known and (self._knows_backlogs or not self._queues.searching)
         if knows_backlogs != self._knows_backlogs:  # the last tick's figures lack them
-            self._is_stirred, self._tick_at = True, -np.inf
+            self._is_dirty, self._tick_at = True, -np.inf
         self._knows_backlogs = knows_backlogs
         buffer, visits, books = self._buffer, self._visits, self.books
         if books.has_put_off_a_folder:
@@ -314,6 +315,7 @@ class Steering(Guarded):
             counted = unplanned[buffer.counted[unplanned]]
             self.unsure |= bool(self.guard and not self.guard.catch_up(counted))
             books.unsure += books.turned_up(unplanned)
+            self._evictions.may_lack_loans = True
         if buffer.taking_in:
             return
         self.roster.advance()
@@ -378,13 +380,13 @@ class Steering(Guarded):
 
     def _steer(self) -> None:
         visits, now = self._visits, self._context.now
-        is_tick, is_stirred = now >= self._tick_at, self._is_stirred
+        is_tick, is_dirty = now >= self._tick_at, self._is_dirty
         self._wake_some()
         retries = not self.frozen and self._retries.are_due(self.drives)
-        scouts = self._scouting() if self._queues.troubled else []
-        is_due = is_tick or is_stirred or retries or scouts or visits.changed
+        probe_reads = self._probe_reading() if self._queues.troubled else []
+        is_due = is_tick or is_dirty or retries or probe_reads or visits.changed
         if is_due or self.visitors.is_due():
-            self._is_stirred = False
+            self._is_dirty = False
             self._orders.begin_step()
             if len(self.books.needs) > CROWD:
                 self._orders.allowance = min(self._orders.allowance, CROWD_READS)
@@ -393,20 +395,20 @@ class Steering(Guarded):
             self._routes.awaits_line = self.awaits_line()
             self._weigh_steps(is_tick)
             self.room.begin_step(knows_backlogs=self._knows_backlogs)
-            if is_stirred:
+            if is_dirty:
                 self._drop_stalled_debts()
             self._pack()
             if self._epoch != self.room.epoch:
                 self._epoch = self.room.epoch
                 self.slots.share()
             if self._resume_half_read():
-                self._is_stirred = True
+                self._is_dirty = True
                 self._context.wake(now)
                 return
             if is_tick:
                 self._tick()
-            for need in scouts:
-                self._scouts.send(need)
+            for need in probe_reads:
+                self._probe_reads.send(need)
             if retries:
                 self._retries.order(self.drives, self._order_failing)
                 self.visitors.follow_the_visits()
@@ -426,9 +428,9 @@ class Steering(Guarded):
         is_short = self._buffer.free_bytes < cap_bytes / 4 + gap_bytes
         self._buffer.pack(is_short and gap_bytes > PACKING_FRACTION * cap_bytes)
 
-    def _scouting(self) -> list[Need]:
+    def _probe_reading(self) -> list[Need]:
         needs = (self.books.needs.get(number) for number in self._queues.troubled)
-        return [need for need in needs if need and self._scouts.is_wanted_by(need)]
+        return [need for need in needs if need and self._probe_reads.is_wanted_by(need)]
 
     def _order_failing(self, visit: Visit, files: list[int]) -> list[Read]:
         reads = self._orders.order_failing(visit, files)
@@ -442,7 +444,7 @@ class Steering(Guarded):
         if not turns.sleeping:
             return
         resting, self._resting = self._resting, self._libraries.resting
-        most = None if self._is_stirred or resting - self._resting else WOKEN
+        most = None if self._is_dirty or resting - self._resting else WOKEN
         seen = self._buffer.used_bytes, self._queues.churn_bytes, len(self._visits.open)
         if most and (seen == self._seen or len(self._visits.feeding) >= self.drives):
             return
@@ -586,7 +588,7 @@ class Steering(Guarded):
         self.room.begin_step(knows_backlogs=self._knows_backlogs)
         for need, task in self._sure_tasks():
             inputs = need.queue.campaign.inputs(task)
-            fits = sum(map(self._files.size.item, books.unbooked(inputs))) <= self.room.free_bytes
+            fits = self._has_room_for(books.unbooked(inputs))
             sharer = self.room.find_sharer(need, books.unbooked(inputs), Welcome())
             is_barred = sharer or self.room.is_laden(need)
             if (
@@ -599,6 +601,35 @@ class Steering(Guarded):
                 self._context.wake(now)
                 return
         self._half_read = None  # a sweep stops at its first refusal, so those are tried again
+        self._note_held_up()
+
+    def _has_room_for(self, files: list[int]) -> bool:
+        """A file that has found no node with room is not tried again until a node has some."""
+        size, gapless = self._files.size.item, self.gapless
+        if gapless in files and size(gapless) > self._buffer.largest_gap_bytes:
+            return False
+        return sum(map(size, files)) <= self.room.free_bytes
+
+    def _note_held_up(self) -> None:
+        """The guard keeps room for the line's first task. If a sharer holds that task up, the
+        replanner must seek another order, as for any first task that cannot run.
+        """
+        books, room, found = self.books, self.room, list[Need]()
+        first = self.guard.first_task() if self.guard else None
+        if first and (need := books.needs.get(first[0].id)):
+            sharer = room.find_sharer(need, books.unbooked(first[0].inputs(first[1])), Welcome())
+            if sharer and room.is_backed_up(sharer, 1 / 2):
+                others = (it for it in books.needs.values() if it is not sharer)
+                found = [sharer, *(it for it in others if room.is_backed_up(it, 1 / 2))]
+                self._context.wake(self._context.now)
+        self._held_up = first, found
+
+    def sharers_in_the_way(self) -> list[TaskQueue]:
+        first, needs = self._held_up
+        if not (needs and self.guard and first == self.guard.first_task()):
+            return []
+        is_sick = needs[0].is_live and (needs[0].queue.standing or needs[0].queue.stuck)
+        return [need.queue for need in needs if need.is_live] if is_sick else []
 
     def _sure_tasks(self) -> Iterator[tuple[Need, int]]:
         """Yield the line's first task, and then the first of each other campaign that can run."""

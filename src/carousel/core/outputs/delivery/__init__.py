@@ -1,0 +1,1 @@
+"""Delivers outputs to their destinations, writes manifests, and removes what `collect` names."""

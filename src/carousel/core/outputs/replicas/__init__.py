@@ -1,0 +1,1 @@
+"""Keeps two good copies of each committed output on the storage nodes."""

@@ -1,0 +1,1 @@
+"""Moves bytes to and from storage nodes: the client, and the wire that both ends share."""
