@@ -16,7 +16,7 @@ from carousel.errors import BadInput, Conflict, Corrupt, VersionMismatch
 
 LOCK_FILE = "lock"
 _NO_MODES = errno.EPERM, errno.EACCES, errno.EROFS, errno.ENOTSUP, errno.ENOSYS, errno.EINVAL
-FORMAT = 4  # of nodes' folders, the log and backups. tests/formats/schemas.py says when it rises
+FORMAT = 5  # of nodes' folders, the log and backups. tests/formats/schemas.py says when it rises
 MARKER_FILE = "format.json"
 MAX_MARKER_BYTES = 4_096
 OWNER_ONLY = 0o600
