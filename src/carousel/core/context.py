@@ -15,6 +15,7 @@ from carousel.core.catalog.state import Catalog, Unclaimed
 from carousel.core.interface import Job, Peer, Ready, Settings
 from carousel.core.peers.node import LiveNode, Wait
 from carousel.core.peers.presence import Presence, Presences, State
+from carousel.core.portions import Allowance
 from carousel.core.timers import Timers
 from carousel.errors import CarouselError
 from carousel.protocol import levels
@@ -137,7 +138,7 @@ class Context:
         catalog.files.keep_still_for_plans()
         self.durations = settings.durations
         self.now = self.started_at = now
-        self.ready = Ready()
+        self.ready, self.allowance = Ready(), Allowance(settings.portions.pairs)
         self.observers: list[Callable[[r.Record, Unclaimed], None]] = []
         self.presences = Presences()
         self.nodes: list[LiveNode] = []  # by node id
@@ -243,5 +244,6 @@ class Context:
 
     def take_ready(self) -> Ready:
         self.wake(self.timers.next_at())
+        self.allowance.renew()
         ready, self.ready = self.ready, Ready()
         return ready
