@@ -1,10 +1,13 @@
 """A step whose parent's outputs come out otherwise when they are made again."""
 
 from collections import Counter
+from itertools import islice
 
+import numpy as np
 import pytest
 
 from carousel.client.answers import ending
+from carousel.core.steps import cascade
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD
 
@@ -116,3 +119,14 @@ def test_a_dissolved_task_cannot_be_retried():
     assert not site.tell("skim", "retry", list(range(6, 12))).changed
     site.settle()
     assert site.read_by("skim") == once(["east", "west"])
+
+
+def test_a_search_takes_no_more_slices_than_a_few_for_each_step_of_a_chain():
+    site = Works(2)
+    site.head("step0")
+    for n in range(1, 9):
+        site.step(f"step{n}", f"step{n - 1}")
+    site.settle()
+    head = site.catalog.campaign("step0")
+    search = cascade.reach(site.engine.context, [(head, np.arange(2))], {}, head)
+    assert len(list(islice(search, 1_000))) <= 2 * 9

@@ -183,7 +183,8 @@ def _slices(waiting: list[tuple[Campaign, Ints]]) -> Iterator[tuple[Campaign, In
         seen = columns.setdefault(root, Column(np.bool_)).reach(root.versions.count)
         keys = keys[~seen[keys]]
         seen[keys] = True
-        yield root, keys
+        if len(keys):  # or each step would add more empty entries, up and down the chain
+            yield root, keys
 
 
 def _weight(root: Campaign, keys: Ints) -> int:
