@@ -1,4 +1,7 @@
-from carousel.coordinator.memory import dense_ranges
+import numpy as np
+from numpy.lib import _arraysetops_impl
+
+from carousel.coordinator.memory import dense_ranges, sort_for_sets
 
 MIB = 2**20
 
@@ -9,6 +12,18 @@ def mapping(start_mib, size_mib, resident_mib, huge_mib, rest="rw-p 00000000 00:
         f"Size: {size_mib * 1024} kB\nRss: {resident_mib * 1024} kB\nPss: 0 kB\n"
         f"AnonHugePages: {huge_mib * 1024} kB\nVmFlags: rd wr\n"
     )
+
+
+def test_sets_are_made_by_sorting_and_not_by_a_hash_table(monkeypatch):
+    hashed, real = [], _arraysetops_impl._unique_hash
+    monkeypatch.setattr(
+        _arraysetops_impl, "_unique_hash", lambda *a, **k: hashed.append(1) or real(*a, **k)
+    )
+    ids = np.array([2**40, 3, 3, 1] * 50)
+    assert np.unique(ids).tolist() == [1, 3, 2**40] and hashed.pop()
+    sort_for_sets()
+    assert np.unique(ids).tolist() == np.union1d(ids, ids).tolist() == [1, 3, 2**40]
+    assert np.isin(ids, ids).all() and not hashed
 
 
 def test_only_dense_anonymous_memory_in_small_pages_is_collapsed():

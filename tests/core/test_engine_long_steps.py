@@ -7,6 +7,7 @@ import pytest
 
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Failed, Failure, TasksChanged, TaskState
+from carousel.core.portions import Portions
 from carousel.core.recall import holding, media
 from carousel.core.tasks import queues
 from carousel.core.tasks.readers import Readers
@@ -44,8 +45,7 @@ def most_in_a_step(site, monkeypatch):
 
 @pytest.mark.parametrize("fail_over", [False, True])
 def test_the_readers_of_shared_inputs_are_not_all_gone_through_at_once(monkeypatch, fail_over):
-    monkeypatch.setattr(queues, "MAX_INPUTS_SEARCHED", 1_000, raising=False)
-    site, tasks = Site(tidy(10_003, 1_000), shares=(40, 40, 40)), 10_000
+    site, tasks = Site(tidy(10_003, 1_000), (40, 40, 40), portions=Portions(pairs=8)), 10_000
     most = most_in_a_step(site, monkeypatch)
     site.submit("reco", [[3 + task, 0, 1, 2] for task in range(tasks)])
     site.until(lambda: site.status("reco").committed > 20)
@@ -56,9 +56,8 @@ def test_the_readers_of_shared_inputs_are_not_all_gone_through_at_once(monkeypat
 
 
 @pytest.mark.parametrize("fail_over", [False, True])
-def test_a_search_of_many_steps_finds_each_task_once(monkeypatch, fail_over):
-    monkeypatch.setattr(queues, "MAX_INPUTS_SEARCHED", 16, raising=False)
-    site = Site(tidy(3))
+def test_a_search_of_many_steps_finds_each_task_once(fail_over):
+    site = Site(tidy(3), portions=Portions(pairs=1))
     site.submit("scan", [[0, 1, 2]] * 300)
     site.until(lambda: site.status("scan").committed > 20)
     if fail_over:

@@ -15,6 +15,7 @@ from typing import NoReturn
 from weakref import WeakSet
 
 import pyarrow as pa
+from numpy.lib import _arraysetops_impl
 
 # Those objects form no cycles, so a search for cycles waits until this many more have been made
 # than freed. In a steady state only real garbage adds up to that. A search stops the loop for about
@@ -36,6 +37,16 @@ _ANONYMOUS = re.compile(
 def return_freed_columns() -> None:
     """Arrow's own allocator keeps what it has freed, which adds a tenth to a bulk job's peak."""
     pa.set_memory_pool(pa.system_memory_pool())
+
+
+def sort_for_sets() -> None:
+    """Have `np.unique`, and all that NumPy builds on it, sort as it did before NumPy 2.3.
+
+    Its hash table takes an allocation and a microsecond for each value, partly with the
+    interpreter's lock held. For 20 million, even in a thread, that costs the leader its lease.
+    NumPy has no setting for this, and tests/coordinator/test_memory.py fails if the name changes.
+    """
+    vars(_arraysetops_impl)["_unique_hash"] = lambda *_, **__: NotImplemented
 
 
 async def collect_garbage() -> None:

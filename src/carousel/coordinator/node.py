@@ -244,6 +244,7 @@ class Coordinator:
 async def run(site: Site, name: str, data: Path) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     memory.return_freed_columns()
+    memory.sort_for_sets()
     if not (heap.reuse_warm_blocks() and prefetch.NATIVE):
         log.warning("a C module is missing or cannot load, so each commit may cost more")
     with files.locked(data):

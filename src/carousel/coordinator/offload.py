@@ -109,6 +109,7 @@ def _ask(pipe: Connection, work: Callable[..., Any], arguments: tuple[Any, ...])
 
 def _serve(pipe: Connection) -> None:
     memory.return_freed_columns()
+    memory.sort_for_sets()
     with suppress(OSError):  # if the machine runs out of memory, this goes before the leader
         Path("/proc/self/oom_score_adj").write_text("1000")
     with open(pipe.fileno(), "rb", closefd=False) as stream:

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from carousel.core.recall.steering import folder_room
+from carousel.core.portions import Portions
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.room import Room
 from tests.support.scheduler import Site, groups, inventory
@@ -15,7 +15,7 @@ WIDTH = 40
 def small_folders(monkeypatch):
     for module in ("recall.steering.folder_room", "recall.steering.books", "catalog.state"):
         monkeypatch.setattr(f"carousel.core.{module}.MAX_INPUTS_PER_TASK", 4)
-    monkeypatch.setattr(folder_room, "MAX_FOLDER_INPUTS", WIDTH)
+    monkeypatch.setattr("tests.support.scheduler.Portions", lambda: Portions(pairs=WIDTH))
 
 
 def calls_in_each_step(site, monkeypatch, owner, method):

@@ -1,6 +1,6 @@
 """A sweep that leaves out very many files does so over several steps."""
 
-from carousel.core.recall.steering import reading
+from carousel.core.portions import Portions
 from carousel.core.recall.steering.room import Room
 from tests.support.scheduler import Site, each, tidy
 
@@ -8,8 +8,8 @@ FILES, SHARED = 1_000, range(100, 900)
 
 
 def test_a_sweep_passes_a_stalled_sharers_files_in_portions_and_reads_on(monkeypatch):
-    monkeypatch.setattr(reading, "MAX_PASSED", 50)
-    site = Site(tidy(FILES, FILES), (300,), drives=1, pools={"grid": (1, 9), "other": (1, 9)})
+    pools = {"grid": (1, 9), "other": (1, 9)}
+    site = Site(tidy(FILES, FILES), (300,), drives=1, pools=pools, portions=Portions(pairs=100))
     site.set_pool("other", up=False)
     asked, step, refusal = [0], site.engine.step, Room.refusal
 

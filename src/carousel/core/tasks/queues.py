@@ -16,6 +16,7 @@ from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
+from carousel.core.portions import IN_ARRAYS
 from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import PARKED, RESTING
 from carousel.core.tasks.queue_table import QueueTable
@@ -30,7 +31,8 @@ BULK_CHUNK = 1_024
 MAX_PREFETCHED = 96  # of the ready tasks of a queue
 MAX_READY = 10**7  # a campaign with this many ready tasks gets no more reads, however small
 CAMPAIGNS_PER_SPLIT = 700  # a portion of staged files is split once more for so many campaigns
-MAX_INPUTS_SEARCHED = 2**20  # in one step, for tasks that have them all: about 20 ms
+SEARCH_PAIRS = 8  # what the shortest search costs
+SCANNED_READERS = 4  # of each file in a portion, on average: with more, the portion is cut
 FEW_HELD = 2**14  # tasks: more are weighed from the files on disk, if those are fewer
 
 
@@ -68,9 +70,10 @@ class TaskQueues:
         self.waiting: dict[int, TaskQueue] = {}  # those with tasks in `ready` or `again`
         self.readers: Readers | None = None
         self.churn_bytes = math.inf  # backlog gained or lost since the budgets last looked
-        self._searches: deque[_Search] = deque()  # this and the next are left for later steps
+        self._searches: deque[_Search] = deque()  # this and the next two are left for later steps
         self._scans: deque[_Scan] = deque()
-        self._allowance, self._files_left = MAX_INPUTS_SEARCHED, buffer.portions.files
+        self._wide: deque[tuple[int, frozenset[int] | None]] = deque()  # as a scan, for one file
+        self._allowance, self._files_left = context.allowance, buffer.portions.files
         self._unweighed: set[TaskQueue] = set()  # what their held tasks keep may have changed
         self._maybe_held: dict[TaskQueue, list[Ints]] = {}  # all that are held, while those are few
         self._awaiting: set[int] = set()
@@ -81,7 +84,7 @@ class TaskQueues:
 
     @property
     def searching(self) -> bool:
-        return bool(self._searches or self._scans or self._flood)
+        return bool(self._searches or self._scans or self._wide or self._flood)
 
     def add_new(self) -> None:
         campaigns = self._context.catalog.campaigns
@@ -109,14 +112,17 @@ class TaskQueues:
 
     def advance(self) -> None:
         """Once a step, before dispatch."""
+        self._allowance.begin_phase()
         self._scan_some()
         self._search()
         if self._flood and self.readers:
             self._take_flood(self.readers)
+        self._allowance.begin_phase()
+        self._take_wide([])
         if self._arrivals >= self._buffer.portions.flood:
             self._flood_until = self._context.now + self._context.durations.flood_s
         self._arrivals = 0
-        self._allowance, self._files_left = MAX_INPUTS_SEARCHED, self._portion()
+        self._files_left = self._portion()
         while self._unweighed:
             self.weigh_held(self._unweighed.pop())
 
@@ -245,8 +251,7 @@ class TaskQueues:
         copies = [copy for copy in copies if servable[copy.file]]
         pairs, wide = readers.pairs([copy.file for copy in copies])
         self._arrived(pairs, [copy.size for copy in copies])
-        for file in wide:
-            self._staged_wide(readers, file)
+        self._take_wide(wide)
 
     def _take_flood(self, readers: Readers) -> None:
         files, self._flood = np.array(list(dict.fromkeys(self._flood)), np.int32), []
@@ -260,8 +265,7 @@ class TaskQueues:
             else:
                 pairs = zip(range(len(tasks)), repeat(campaign), tasks.tolist())
                 self._arrived(pairs, self._files.size[inputs].tolist())
-        for file in files[wide].tolist():
-            self._staged_wide(readers, file)
+        self._take_wide(files[wide].tolist())
 
     def _arrived(self, pairs: Iterable[Pair], sizes: list[int]) -> None:
         queues, now, gained_bytes = self.all, self._context.now, 0
@@ -337,7 +341,12 @@ class TaskQueues:
             self._context.wake(self._context.now)
 
     def _scan(self, readers: Readers, files: Ints, campaigns: frozenset[int] | None) -> None:
-        wide = readers.counts(files) > WIDE_READERS
+        wide = (counts := readers.counts(files)) > WIDE_READERS
+        most = SCANNED_READERS * self._buffer.portions.files
+        end = int((counts * ~wide).cumsum().searchsorted(most)) + 1
+        if end < len(files):
+            self._scans.append(_Scan(iter([files[end:]]), campaigns))
+            files, wide, self._files_left = files[:end], wide[:end], 0
         for campaign, _, tasks in readers.of(files[~wide]):
             queue = self.all[campaign]
             if queue.live and (campaigns is None or campaign in campaigns):
@@ -349,12 +358,7 @@ class TaskQueues:
                     if campaigns is None and queue.resting[task].for_input:
                         self.wake(queue, task)
                 self._list(queue, tasks)
-        for file in files[wide].tolist():
-            if campaigns is None:
-                self._staged_wide(readers, file)
-            for campaign, tasks in readers.views(file) if campaigns else ():
-                if campaign in (campaigns or ()):
-                    self.offer(self.all[campaign], tasks)
+        self._take_wide(files[wide].tolist(), campaigns)
 
     def _list(self, queue: TaskQueue, tasks: Ints) -> None:
         """Queue those of these distinct tasks that are open and have their inputs, at once."""
@@ -375,12 +379,13 @@ class TaskQueues:
 
     def _search(self) -> None:
         """The searches take turns, so that a long one holds up no other."""
-        while self._searches and self._allowance > 0:
+        while self._searches and not self._allowance.is_spent:
             search = self._searches.popleft()
             queue, batch = search.queue, search.queue.campaign.tasks
             if not (queue.live and len(search.tasks)):
                 continue
-            count = max(MAX_INPUTS_SEARCHED * batch.count // len(batch.inputs), 1)
+            inputs = int(self._allowance.whole / IN_ARRAYS)
+            count = max(inputs * batch.count // len(batch.inputs), 1)
             if len(rest := search.tasks[count:]):
                 self._searches.append(search._replace(tasks=rest))
             if len(tasks := self._with_inputs(queue, search.tasks[:count])):
@@ -393,16 +398,16 @@ class TaskQueues:
     def _with_inputs(self, queue: TaskQueue, tasks: Ints) -> Ints:
         """Those that wait for nothing else. One input of each rules out most."""
         batch, servable = queue.campaign.tasks, self._buffer.servable
-        self._allowance -= len(tasks)
+        self._allowance.spend(SEARCH_PAIRS + IN_ARRAYS * len(tasks))
         tasks = tasks[(queue.campaign.state.take(tasks) | queue.place.take(tasks)) == 0]
         tasks = tasks[servable.take(batch.inputs.take(batch.offsets.take(tasks)))]
         if len(batch.inputs) > batch.count:
             tasks = tasks[servable[batch.inputs[batch.offsets[tasks + 1] - 1]]]
             if len(tasks):
-                self._allowance -= len(inputs := batch.inputs_of(tasks))
+                self._allowance.spend(IN_ARRAYS * len(inputs := batch.inputs_of(tasks)))
                 tasks = tasks[np.logical_and.reduceat(servable[inputs], _starts(queue, tasks))]
         if len(tasks):
-            self._allowance -= len(queue.runs)
+            self._allowance.spend(IN_ARRAYS * len(queue.runs))
             tasks = tasks[~_are_running(queue, tasks)]
         return np.asarray(tasks)
 
@@ -532,15 +537,14 @@ class TaskQueues:
         if self.readers is None:
             return False
         pairs, wide = self.readers.pairs([file])
-        if wide:
-            return any(
-                (self.all[campaign].campaign.state[part] == TaskState.OPEN).any()
-                for campaign, tasks in self.readers.views(file)
-                if campaign in self.live
-                for part in parts_of(tasks.astype(np.int32, copy=False))
-            )
+        pairs, many = self.readers.crowd(file) if wide else (pairs, [])
         live = self.live
-        return any(c in live and not live[c].campaign.state_at[task] for _, c, task in pairs)
+        return any(c in live and not live[c].campaign.state_at[t] for _, c, t in pairs) or any(
+            (live[campaign].campaign.state[part] == TaskState.OPEN).any()
+            for campaign, tasks in many
+            if campaign in live
+            for part in parts_of(tasks.astype(np.int32, copy=False))
+        )
 
     def open_readers(self, files: Ints) -> list[tuple[TaskQueue, Ints]]:
         found = []
@@ -564,16 +568,34 @@ class TaskQueues:
         self.churn_bytes += size
         self.waiting[queue.id] = self.running[queue.id] = queue
 
-    def _staged_wide(self, readers: Readers, file: int) -> None:
-        for campaign, tasks in readers.views(file):
-            queue = self.all[campaign]
-            queue.missing.clear()
-            if queue.held:
-                self._unweighed.add(queue)
-            for task, rest in list(queue.resting.items()):
-                if rest.for_input and file in queue.campaign.inputs(task):
-                    self.wake(queue, task)
-            self.offer(queue, tasks)
+    def _take_wide(self, files: list[int], campaigns: frozenset[int] | None = None) -> None:
+        """Queue the readers of these wide files, after those of the files that wait already."""
+        self._wide += zip(files, repeat(campaigns))
+        while self._wide and self.readers and not self._allowance.is_spent:
+            file, campaigns = self._wide.popleft()
+            few, many = self.readers.crowd(file)
+            self._allowance.spend(len(few) + SEARCH_PAIRS)
+            if not self._buffer.servable_at[file]:
+                continue
+            if campaigns is not None:  # the file is not new, so it ends no rest
+                few = [it for it in few if it[1] in campaigns]
+                few = [it for it in few if not self.all[it[1]].place_at[it[2]]]
+            self._arrived(few, [self._files.size.item(file)])
+            for campaign, tasks in many:
+                if campaigns is None:
+                    self._note_new_copy(self.all[campaign], file)
+                if campaigns is None or campaign in campaigns:
+                    self.offer(self.all[campaign], tasks)
+        if self._wide:
+            self._context.wake(self._context.now)
+
+    def _note_new_copy(self, queue: TaskQueue, file: int) -> None:
+        queue.missing.clear()
+        if queue.held:
+            self._unweighed.add(queue)
+        for task, rest in list(queue.resting.items()):
+            if rest.for_input and file in queue.campaign.inputs(task):
+                self.wake(queue, task)
 
     def _count_down(self, queue: TaskQueue, task: int) -> int | None:
         """The task's input bytes, if all its inputs are staged."""

@@ -6,6 +6,7 @@ merged whenever two runs are of like size, so their number grows only with the l
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
+from itertools import repeat
 from operator import itemgetter
 
 import numpy as np
@@ -16,7 +17,7 @@ from carousel.core.plan.demand import Ints, run_starts, spans
 from carousel.core.plan.parts import parts as parts_of
 from carousel.locality import prefetch
 
-WIDE_READERS = 64  # a file with more in one run is handled with arrays rather than task by task
+WIDE_READERS = 64  # a file with more is wide, and is dealt with by itself: see `Readers.crowd`
 MAX_MERGED = 2**20  # pairs of a file and a task: a merge happens on the loop
 TABLE_SPAN = 16  # a large run has a table by file, unless its files lie this thinly
 RANGE_FILES = 64  # it has a list of ranges instead, if they are so long on average
@@ -250,6 +251,35 @@ class Readers:
                 for campaign, its in _by_campaign(run, slice(start, end)):
                     yield campaign, run.tasks[start:end][its]
 
+    def crowd(self, file: int) -> tuple[list[Pair], list[tuple[int, Ints]]]:
+        """Return a wide file's readers: as pairs, and apart the tasks of campaigns that have many.
+
+        Arrays would cost too much for each of thousands of campaigns, and pairs for millions.
+        """
+        few, many = list[Pair](), list[tuple[int, Ints]]()
+        for run in self._runs:
+            rows = slice(*run.row(file))
+            campaigns, tasks = run.campaigns[rows], run.tasks[rows]
+            if len(tasks) > WIDE_READERS and len(run.members) == 1:
+                many.append((campaigns.item(0), tasks))
+                continue
+            if len(tasks) > WIDE_READERS:
+                counts = np.diff(firsts := run_starts(campaigns), append=len(tasks))
+                are_many = counts > WIDE_READERS
+                for first, count in zip(firsts[are_many], counts[are_many], strict=True):
+                    many.append((campaigns.item(first), tasks[first : first + count]))
+                are_few = ~are_many.repeat(counts)
+                campaigns, tasks = campaigns[are_few], tasks[are_few]
+            few += zip(repeat(0), campaigns.tolist(), tasks.tolist())
+        return few, many
+
+    def costs(self, files: Ints) -> Ints:
+        """Return for each the most readers that could have to be dealt with one by one."""
+        costs = np.zeros(len(files), np.int64)
+        for run in self._runs:
+            costs += run.rows(files)[1].clip(max=WIDE_READERS * len(run.members))
+        return costs
+
     def first_alike(self, files: Ints) -> Ints:
         """Return for each file the place where its run of files with the same readers begins."""
         begins = np.arange(len(files)) == 0
@@ -268,11 +298,12 @@ class Readers:
         """Return the readers of these files in their order, and apart the files that are wide."""
         if len(files) >= FEW_FILES:
             return self._many_pairs(np.array(files, np.int32))
-        pairs = list[Pair]()
+        pairs, counts = list[Pair](), [0] * len(files)
         for run in self._runs:
             campaigns, tasks = run.campaign_at, run.task_at
             for place, (row, end) in enumerate(run.rows_of(files)):
-                if end - row > WIDE_READERS:
+                counts[place] += end - row
+                if counts[place] > WIDE_READERS:
                     return self._many_pairs(np.array(files, np.int32))
                 while row < end:
                     pairs.append((place, campaigns[row], tasks[row]))
@@ -281,9 +312,8 @@ class Readers:
         return pairs, []
 
     def _many_pairs(self, files: Ints) -> tuple[Iterable[Pair], list[int]]:
-        found, wide = [run.rows(files) for run in self._runs], np.zeros(len(files), np.bool_)
-        for _, counts in found:
-            wide |= counts > WIDE_READERS
+        found = [run.rows(files) for run in self._runs]
+        wide = sum((counts for _, counts in found), np.zeros(len(files), np.int64)) > WIDE_READERS
         parts = [np.zeros((3, 0), np.int64)]
         for run, (starts, counts) in zip(self._runs, found, strict=True):
             if (counts := counts * ~wide).any():

@@ -14,18 +14,20 @@ from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import NO_FILES, Copy
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.catalog.files import parts_of
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
+from carousel.core.portions import IN_ARRAYS
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.media import Media
 from carousel.core.recall.steering.needs import OPEN, OUT, WAITING, Need, Party, Refusal
 from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.readers import Pair
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 
 HUB_READERS, HUB = 16, 1 / 16  # a hub has so many unopened readers, with so much of the cap
 MANY_READERS = 2**10  # a file with more is never gone through together with its readers' inputs
 FEW_READERS, MAX_OWNERS = 16, 48  # in a batch: one campaign's readers of a file; campaigns
-MAX_COUNTED = 2**13  # pairs of a file and a task, for one campaign's recount in one step
 MAX_OWED_AGAIN = 2**14  # lost inputs of open tasks. If more are lost at once, their tasks close
 
 
@@ -67,12 +69,11 @@ class Books:
         self.unsure: list[Need] = []  # linked campaigns that wait for a `recount`
         self.counting: dict[Need, Ints] = {}  # the files that a `recount` has yet to go through
         self._count_again: set[Need] = set()  # once that is over
-        self._portion = min(self._buffer.portions.files, MAX_COUNTED)
+        self._portion = min(self._buffer.portions.files, context.allowance.whole)
         self._claimants: dict[int, Claimants] = {}
         # Of the present step, for tasks with over MAX_INPUTS_PER_TASK, which read folders:
         self.folder_refusals: dict[tuple[Need, int, bool, bool], Refusal] = {}
-        self.folder_inputs_opened = 0
-        self.has_put_off_a_folder = False
+        self.has_opened_a_folder = self.has_put_off_a_folder = False
 
     @property
     def free_bytes(self) -> int:
@@ -106,11 +107,13 @@ class Books:
     def begin_step(self) -> None:
         self._claimants.clear()
         self.folder_refusals.clear()
-        self.folder_inputs_opened, self.has_put_off_a_folder = 0, False
+        self.has_opened_a_folder = self.has_put_off_a_folder = False
 
     def claimants(self, file: int) -> Claimants:
         if file not in self._claimants:
             self.look_up([file])
+        if file not in self._claimants:
+            self._look_up_wide(file)
         return self._claimants[file]
 
     def distinct_claimants(self, files: list[int]) -> list[Claimants]:
@@ -121,41 +124,64 @@ class Books:
         if len(unknown := np.array([file for file in files if file not in known], np.int32)):
             firsts = unknown[readers.first_alike(unknown)]
             self.look_up(distinct(firsts).tolist())
-            known.update(zip(unknown.tolist(), [known[it] for it in firsts.tolist()], strict=True))
+            known.update(zip(unknown.tolist(), map(self.claimants, firsts.tolist()), strict=True))
         return list(dict.fromkeys(map(known.__getitem__, files)))
 
     def look_up(self, files: list[int]) -> None:
-        """Find the claimants of many distinct files at once, which is quicker."""
-        known, readers, needs = self._claimants, self._queues.readers, self.needs
+        """Find the claimants of many distinct files at once, which is quicker. A wide file costs
+        too much to be looked up before it is asked about.
+        """
+        known, readers = self._claimants, self._queues.readers
         files = [file for file in files if file not in known]
-        found = [Claimants() for _ in files]
-        known.update(zip(files, found, strict=True))
         pairs, wide = readers.pairs(files) if readers else ((), [])
+        known.update(zip(files, self._claimants_in(pairs, len(files)), strict=True))
+        for file in wide:
+            del known[file]
+
+    def _claimants_in(self, pairs: Iterable[Pair], files: int) -> list[Claimants]:
+        found, needs = [Claimants() for _ in range(files)], self.needs
         for place, campaign, task in pairs:
             need = needs.get(campaign)
             if need and need.queue.campaign.state_at[task] <= LAST_CLAIMING:
                 its = found[place]
-                if need not in its.owners:
-                    its.owners.append(need)
+                its.owners.append(need)
                 if need.linked and task < len(need.mark_at) and need.mark_at[task] == WAITING:
                     its.waiting[need] = its.waiting.get(need, 0) + 1
                     its.tasks.append((need, task))
-        for file in wide:
-            its = known[file]
-            for campaign, tasks in readers.views(file) if readers else ():
-                need = needs.get(campaign)
-                if need and (need.queue.campaign.state[tasks] <= LAST_CLAIMING).any():
-                    its.owners += [need] * (need not in its.owners)
-                    if need.linked and len(tasks := _marked(need, tasks, WAITING)):
-                        its.waiting[need] = its.waiting.get(need, 0) + len(tasks)
-                        its.wide = [*its.wide, (need, tasks)]
+        for its in found:
+            if len(its.owners) > 1:
+                its.owners = list(dict.fromkeys(its.owners))
+        return found
+
+    def _look_up_wide(self, file: int) -> None:
+        few, many = self._queues.readers.crowd(file) if self._queues.readers else ([], [])
+        its = self._claimants[file] = self._claimants_in(few, 1)[0]
+        owners, wide = dict.fromkeys(its.owners), []
+        self._context.allowance.spend(len(few) + IN_ARRAYS * sum([len(it) for _, it in many]))
+        for campaign, tasks in many:
+            if not (need := self.needs.get(campaign)):
+                continue
+            states = (need.queue.campaign.state[part] for part in parts_of(tasks))
+            if any((part <= LAST_CLAIMING).any() for part in states):
+                owners[need] = None
+                if need.linked and len(tasks := _marked(need, tasks, WAITING)):
+                    its.waiting[need] = its.waiting.get(need, 0) + len(tasks)
+                    wide.append((need, tasks))
+        its.owners, its.wide = list(owners), wide
+
+    def readers_of(self, files: Ints) -> int:
+        """Return at most how many readers it takes one by one to look these files up."""
+        readers = self._queues.readers
+        return int(readers.costs(distinct(files)).sum()) if readers else 0
 
     def single_owners(self, files: Ints) -> tuple[Ints, dict[int, list[Need]]]:
         """Return a number for each file's set of claimants, and the sets by their numbers.
 
         The numbers end before the first file that a linked campaign or a crowd reads.
         """
-        readers, order, count = self._queues.readers, files.argsort(), len(files)
+        if readers := self._queues.readers:
+            files = files[: np.r_[readers.costs(files) >= FEW_READERS * MAX_OWNERS, True].argmax()]
+        order, count = files.argsort(), len(files)
         sets, needs, ascending = np.zeros(count, np.int64), list[Need](), files[order]
         for campaign, its, tasks in readers.of(ascending, FEW_READERS) if readers else ():
             if not (need := self.needs.get(campaign)):
@@ -174,14 +200,18 @@ class Books:
     # Stops.
 
     def waiting_at(self, need: Need, cartridge: int) -> tuple[Ints, Ints] | None:
-        """Return the leads on a cartridge of the campaign's unopened tasks, and those tasks."""
+        """Return the leads on a cartridge of the campaign's unopened tasks, and those tasks.
+        One task stands for its series.
+        """
         if cartridge not in need.stops or not need.index:
             return None
-        files, tasks = need.index.leads.at(cartridge)
+        files, rows = need.index.leads.at(cartridge)
         if need.linked:
-            waits = need.marks[tasks] == WAITING
+            waits = need.marks[tasks := need.index.first_with(need.marks, WAITING, rows)] == WAITING
         else:
-            waits = (need.queue.campaign.state[tasks] | self._buffer.counted[files]) == 0
+            state = need.queue.campaign.state
+            tasks = need.index.first_with(state, 0, rows)
+            waits = (state[tasks] | self._buffer.counted[files]) == 0
         if len(files := files[waits]):
             return files, tasks[waits]
         del need.stops[cartridge], self.callers[cartridge][need]
@@ -210,21 +240,24 @@ class Books:
     # Opening a task.
 
     def open(self, need: Need, task: int, sponsor: Need, *, as_guest: bool = False) -> None:
-        """Book all inputs. The debts are owed to the task's campaign and to the sponsor."""
+        """Book all inputs, which opens the rest of the task's series too. The debts are owed to
+        the task's campaign and to the sponsor.
+        """
         inputs, counted = need.queue.campaign.inputs(task), self._buffer.counted_at
         new, weight = self.unbooked(inputs), self.weight(need, inputs)
         is_folder = len(new) > MAX_INPUTS_PER_TASK
         whole = self._book_many(new, sponsor, as_guest) if is_folder else ()
         for file in () if is_folder else new:
             self._book(file, sponsor, as_guest)
+        count = need.mark_open(task) if need.linked else 1
         if need.linked:
-            need.mark_at[task], need.open_tasks = OPEN, need.open_tasks + 1
-            self._unpin(need, inputs)
+            self._unpin(need, inputs, count)
         if missing := [file for file in inputs if not counted[file]]:
             if need.linked:
-                need.unready_bytes += weight
-                self.unready_bytes += weight
-            self._owe_all(missing, list(dict.fromkeys((need, sponsor))), weight / len(missing))
+                need.unready_bytes += count * weight
+                self.unready_bytes += count * weight
+            gain = count * weight / len(missing)
+            self._owe_all(missing, list(dict.fromkeys((need, sponsor))), gain)
             self._note_fronts(need, task, missing)
             for file in new if need.pins else ():
                 self._note_hub(need, file, weight)
@@ -249,8 +282,7 @@ class Books:
     def _note_fronts(self, need: Need, task: int, debts: list[int]) -> None:
         campaign, leads = need.queue.campaign, set(debts)
         if need.linked and need.index:
-            first = campaign.tasks.offsets.item(task)
-            leads.intersection_update(need.index.leads_among(first, campaign.inputs(task)))
+            leads.intersection_update(need.index.leads_among(task, campaign.inputs(task)))
         self.fronts |= leads
         for file in debts if len(leads) < len(debts) else ():
             self.news[self.owed_on[file]] += file not in leads
@@ -271,7 +303,7 @@ class Books:
         """Do as `_book` for a folder's files. Return the tasks that now have all their inputs
         booked. The caller opens those, so a file that only they read is not pinned.
         """
-        self.folder_inputs_opened += len(files)
+        self.has_opened_a_folder = True
         ids, debts, known = np.array(files, np.int32), self.debts, self._claimants
         kinds, cartridges = self.distinct_claimants(files), self._media.cartridges(ids).tolist()
         self.owed_on.update(zip(files, cartridges, strict=True))
@@ -317,7 +349,11 @@ class Books:
                 if len(tasks) > max(len(need.pins), MANY_READERS):
                     pinning = self.booked_inputs(need, only_pins=True)[1]
                     tasks = distinct(_marked(need, pinning, WAITING))
-                readers = readers + [(need, task) for task in self._all_booked(need, tasks)]
+                if len(whole := self._all_booked(need, tasks)) > max(self._portion, MANY_READERS):
+                    self.unsure.append(need)  # a recount opens them, over several steps
+                else:
+                    readers = readers + [(need, task) for task in whole]
+            self._context.allowance.spend(len(readers))
             for need, task in readers:
                 inputs = need.queue.campaign.inputs(task)
                 if need.mark_at[task] == WAITING and all(map(self.is_booked, reversed(inputs))):
@@ -358,12 +394,12 @@ class Books:
         need.pins[file] = readers
         need.pinned_bytes += size * (file not in self.guests)
 
-    def _unpin(self, need: Need, files: Iterable[int]) -> None:
-        """One unopened reader of each of these files is so no more."""
+    def _unpin(self, need: Need, files: Iterable[int], count: int = 1) -> None:
+        """So many unopened readers of each of these files are so no more."""
         pins = need.pins
         for file in files if pins else ():
-            if (readers := pins.get(file, 0)) > 1:
-                pins[file] = readers - 1
+            if (readers := pins.get(file, 0)) > count:
+                pins[file] = readers - count
             elif readers:
                 self._drop_pin(need, file)
 
@@ -617,7 +653,8 @@ class Books:
                 self._add_pin(need, file, count)
         self._claimants.clear()
         for task in self._all_booked(need, waiting[~is_staged]):
-            self.open(need, task, need)
+            if need.mark_at[task] == WAITING:  # or it was opened with its series
+                self.open(need, task, need)
 
     def _booked_files(self) -> Ints:
         return np.concatenate([self._buffer.files(), self._debt_files()])

@@ -118,6 +118,7 @@ class Drives:
     def advance(self) -> None:
         visits, now = self._visits, self._context.now
         self._unusable = self._guarded.barred | self._media.libraries.resting
+        self._context.allowance.begin_phase()
         self._tries, hungry, visits.hungry = MAX_CLAIMANTS, visits.hungry, {}
         for number, mount in list(self.mounts.items()):
             if number in visits.feeding and (number in hungry or mount.look_at <= now):
@@ -128,7 +129,7 @@ class Drives:
                 self._assign(library)
                 if recheck or self._turns.recheck:
                     self._preempt(library)
-        self._turns.recheck = not (self._tries and self._orders.allowance)
+        self._turns.recheck = not self._may_try
         looks = [mount.look_at for mount in self.mounts.values()]
         self._context.wake(now if self._turns.recheck else min(looks, default=math.inf))
 
@@ -161,9 +162,13 @@ class Drives:
             if (parked := [mount for mount in parked if mount.is_parked]) and self._spare(library):
                 self._close(min(parked, key=lambda mount: len(mount.visit.pending)))
 
+    @property
+    def _may_try(self) -> bool:
+        """Whether this step has time for another claimant."""
+        return bool(self._tries and self._orders.allowance) and not self._context.allowance.is_spent
+
     def _may_begin(self, library: Library) -> bool:
-        may_try = bool(self._tries and self._orders.allowance)
-        return may_try and self._guarded.may_queue(library, counts_full=False)
+        return self._may_try and self._guarded.may_queue(library, counts_full=False)
 
     def _begin_any(self, library: Library) -> Mount | None:
         """Serve claimants while a drive is free or waits for room, until one needs a mount."""

@@ -1,4 +1,6 @@
-"""The same rules of room, at a cost that suits tasks which read folders of very many files."""
+"""The same rules of room, charged to the turn's allowance, and at a cost that suits tasks which
+read folders of very many files.
+"""
 
 import numpy as np
 
@@ -7,23 +9,24 @@ from carousel.core.recall.steering.needs import Need, Refusal
 from carousel.core.recall.steering.room import Room, Welcome
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 
-MAX_FOLDER_INPUTS = 2**14  # once a step has booked so many, further folders wait for the next
-
 
 class FolderRoom(Room):
     def try_open(
         self, need: Need, task: int, sponsor: Need, welcome: Welcome, frees: bool = False
     ) -> Refusal | None:
         """A folder's refusal stands for the step, since a sweep asks at each of its files."""
-        if len(need.queue.campaign.inputs(task)) <= MAX_INPUTS_PER_TASK:
+        allowance, inputs = self._context.allowance, len(need.queue.campaign.inputs(task))
+        if inputs <= MAX_INPUTS_PER_TASK:
+            allowance.spend(inputs)
             return super().try_open(need, task, sponsor, welcome, frees)
         books, key = self._books, (need, task, frees, welcome.spills)
         if known := books.folder_refusals.get(key):
             return known
-        if books.folder_inputs_opened >= MAX_FOLDER_INPUTS:
+        if books.has_opened_a_folder and inputs > allowance.left:
             books.has_put_off_a_folder = True
             self._context.wake(self._context.now)
             return Refusal(Cause.ROOM, need)
+        allowance.spend(inputs)
         if refusal := super().try_open(need, task, sponsor, welcome, frees):
             books.folder_refusals[key] = refusal
         return refusal

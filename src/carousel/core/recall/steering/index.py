@@ -1,13 +1,26 @@
-"""Where a campaign's tasks lie on tape. Making an index is slow and pure."""
+"""Where a campaign's tasks lie on tape. Making an index is slow and pure.
+
+A *series* is tasks in a row that read the same files, as the members of one bundle do. It takes one
+row of the index, so that the work at a cartridge goes by its files, however many tasks read them.
+"""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import compress
 
 import numpy as np
+from numpy.typing import NDArray
 
-from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.plan.demand import Flags, Ints, dense_ids, run_starts, sorting_order, spans
+from carousel.core.catalog.bulk import TaskBatch, among
+from carousel.core.plan.demand import (
+    Flags,
+    Ints,
+    dense_ids,
+    distinct,
+    run_starts,
+    sorting_order,
+    spans,
+)
 from carousel.core.plan.layout import MINOR_FACTOR, Layout
 from carousel.core.plan.repeats import repeated
 
@@ -48,7 +61,7 @@ class Stops:
         self.bytes: dict[int, int] = dict(zip(cartridges, totals, strict=True))
 
     def at(self, cartridge: int) -> tuple[Ints, Ints]:
-        """Return the files on a cartridge, and the task of each."""
+        """Return the files on a cartridge, and the index's row of each: see `Index.first_with`."""
         runs = self._runs.get(cartridge, slice(0, 0))
         if runs.stop - runs.start == 1:
             first = self._starts.item(runs.start)
@@ -64,20 +77,72 @@ class Index:
     largest_bytes: int  # of a task's inputs
     leads: Stops
     minors: Stops | None = None  # the inputs on the cartridges where their tasks have no lead
-    home: Ints | None = None  # by task: the cartridge of its first lead
-    leading: Flags | None = None  # for each of the tasks' inputs: it is not among the minors
+    home: Ints | None = None  # by row: the cartridge of its first lead
+    # Where each row's inputs begin, and for each input that it is not among the minors.
+    leading: tuple[Ints, Flags] | None = None
+    series: Ints | None = None  # each row's first task, and then `count`. Or else a row is a task
 
-    def leads_among(self, first: int, inputs: Sequence[int]) -> Sequence[int]:
-        """Return the leads among a task's inputs, which begin at `first` in the campaign's list."""
+    def _row(self, task: int) -> int:
+        return task if self.series is None else int(self.series.searchsorted(task, "right")) - 1
+
+    def leads_among(self, task: int, inputs: Sequence[int]) -> Sequence[int]:
+        """Return the leads among a task's inputs. A task that is newer than this has none."""
         if self.leading is None:
             return inputs
-        return list(compress(inputs, self.leading.data[first : first + len(inputs)]))
+        first = self.leading[0].item(self._row(min(task, self.count)))
+        return list(compress(inputs, self.leading[1].data[first : first + len(inputs)]))
+
+    def series_of(self, task: int) -> slice | None:
+        if self.series is None or task >= self.count:
+            return None
+        row = self._row(task)
+        return slice(self.series.item(row), self.series.item(row + 1))
+
+    def first_with(self, column: NDArray[np.uint8], value: int, rows: Ints) -> Ints:
+        """Return a task for each row: the first that has this value in the column, if any has."""
+        if self.series is None:
+            return rows
+        tasks, ends = self.series[rows], self.series[rows + 1]
+        if (lacks := column[tasks] != value).any():
+            low = int(tasks[lacks].min())
+            has = column[low : ends[lacks].max()] == value
+            firsts = np.r_[np.flatnonzero(has[1:] > has[:-1]) + low + 1, self.count]
+            found = firsts[firsts.searchsorted(tasks)]
+            tasks = np.where(lacks & (found < ends), found, tasks)
+        return tasks
 
 
 def make_index(
     tasks: TaskBatch, is_open: Flags, size: Ints, places: Places, usual_bytes: float
 ) -> Index:
     """A cartridge holds `usual_bytes` on average."""
+    if (firsts := _series(tasks)) is None:
+        return _of_tasks(tasks, is_open, size, places, usual_bytes)
+    rows = TaskBatch(tasks.table(firsts, names=False))
+    index = _of_tasks(rows, np.logical_or.reduceat(is_open, firsts), size, places, usual_bytes)
+    return replace(index, count=tasks.count, series=np.r_[firsts, tasks.count])
+
+
+def _series(tasks: TaskBatch) -> Ints | None:
+    """Return the first task of each series, unless that would not halve the index."""
+    if tasks.count <= FEW_TASKS:
+        return None
+    heads = tasks.inputs if tasks.single else tasks.inputs[tasks.offsets[:-1]]
+    repeats = np.r_[False, heads[1:] == heads[:-1]]
+    if not tasks.single:
+        counts = np.diff(tasks.offsets)
+        repeats[1:] &= counts[1:] == counts[:-1]
+        step = max(PART_ROWS * tasks.count // len(tasks.inputs), 1)
+        for first in range(0, tasks.count, step):
+            if len(its := first + np.flatnonzero(repeats[first : first + step])):
+                same = tasks.inputs_of(its) == tasks.inputs_of(its - 1)
+                repeats[its] = np.logical_and.reduceat(same, counts[its].cumsum() - counts[its])
+    return np.flatnonzero(~repeats) if 2 * np.count_nonzero(repeats) >= tasks.count else None
+
+
+def _of_tasks(
+    tasks: TaskBatch, is_open: Flags, size: Ints, places: Places, usual_bytes: float
+) -> Index:
     if tasks.single:
         stops = Stops(tasks.inputs, None, is_open, size, places)
         return Index(tasks.count, stops.largest_bytes, stops)
@@ -89,7 +154,7 @@ def make_index(
         readers = np.bincount(numbers)[numbers]
         leads = readers < MINOR_FACTOR * np.minimum.reduceat(readers, tasks.offsets[:-1])[task]
         stops = Stops(inputs[leads], task[leads], is_open, size, places)
-        return Index(tasks.count, largest_bytes, stops, leading=leads)
+        return Index(tasks.count, largest_bytes, stops, leading=(tasks.offsets, leads))
     (numbers, files), (cartridge, cartridges) = dense_ids(inputs), dense_ids(on)
     of_file = np.empty(len(files), np.int32)
     of_file[numbers] = cartridge
@@ -99,14 +164,14 @@ def make_index(
     home = np.empty(tasks.count, np.int32)
     home[lead_tasks[::-1]] = places(lead_files[::-1])
     visit = task.astype(np.int64) * len(cartridges) + cartridge
-    minor = ~np.isin(visit, visit[layout.leads])
+    minor = ~among(visit, distinct(visit[layout.leads]))
     return Index(
         tasks.count,
         largest_bytes,
         Stops(lead_files, lead_tasks, is_open, size, places),
         Stops(inputs[minor], task[minor], is_open, size, places),
         home,
-        ~minor,
+        (tasks.offsets, ~minor),
     )
 
 

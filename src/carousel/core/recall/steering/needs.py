@@ -157,9 +157,21 @@ class Need:
 
     def marks_of(self, tasks: Ints) -> NDArray[np.uint8]:
         """Return the marks of these tasks. A task that has no mark gets OUT."""
+        if tasks.max(initial=-1) < len(self.marks):
+            return self.marks.take(tasks)
         marks, known = np.full(len(tasks), OUT, np.uint8), tasks < len(self.marks)
         marks[known] = self.marks[tasks[known]]
         return marks
+
+    def mark_open(self, task: int) -> int:
+        """Mark an unopened task, and those of its series. Return how many that is."""
+        if not (series := self.index and self.index.series_of(task)):
+            self.mark_at[task], count = OPEN, 1
+        else:
+            waits = (marks := self.marks[series]) == WAITING
+            marks[waits], count = OPEN, int(np.count_nonzero(waits))
+        self.open_tasks += count
+        return count
 
     @property
     def opened_bytes(self) -> float:

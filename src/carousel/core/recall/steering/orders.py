@@ -37,6 +37,7 @@ class Orders:
     ) -> None:
         self._files, self._books, self._guarded = context.catalog.files, books, guarded
         (self._buffer, self._queues, self._visits, self._media), self._scale = parts, scale
+        self._of_the_turn = context.allowance
         self.gapless: int | None = None  # a file for which there was room, but on no one node
         self.allowance = 0  # files that may yet be ordered in this step
         self._ahead_bytes = self._start_bytes = 0.0  # for the visit in hand
@@ -118,6 +119,7 @@ class Orders:
             )
         if count := len(reads) - count:
             visit.last_file, self.allowance = files[count - 1], self.allowance - count
+            self.allowance *= not self._of_the_turn.is_spent
         return count
 
     def order_failing(self, visit: Visit, files: list[int]) -> list[Read]:

@@ -26,7 +26,6 @@ HOLD = 16  # a mount is worth this many times its part of the drives' time, in t
 MAX_CARRIED = 64  # campaigns whose tasks one sweep opens
 MAX_EARLY = 2**12  # files that one mount books in passing
 SKIP_AFTER = 32  # files that a sweep leaves out one by one, before it looks ahead with arrays
-MAX_PASSED = 2**13  # files that a sweep leaves out in one step, at about 20 microseconds each
 LOOKED_UP = 16, 512  # files whose readers a sweep looks up at a time: at first, and at most
 WINDOW = 64  # files that a sweep of linked tasks books ahead on serpentine tape, to order them
 
@@ -191,17 +190,19 @@ class Reading:
         turn.rows = turn.rows or self._lay_out(turn)
         starts, file_at, numbers, tasks = (column.data for column in turn.rows)
         debts, count, turn.blocked = self._books.debts[turn.cartridge], len(starts), False
-        passed, turn.is_paused = 0, False
+        allowance, passed, turn.is_paused = self._context.allowance, 0, False
         while (row := turn.cursor) < count:
-            if passed == MAX_PASSED:
+            if passed and allowance.is_spent:
                 turn.blocked, turn.is_paused, turn.is_through = True, True, False
                 return None
             if row >= turn.looked_up:
                 turn.looked_up = row + LOOKED_UP[bool(turn.looked_up) and count > LOOKED_UP[1] * 4]
                 self._books.look_up(list(dict.fromkeys(file_at[row : turn.looked_up])))
             file, end, turn.start = file_at[row], row + 1, starts[row]
-            while end < count and file_at[end] == file:
+            last = min(row + MAX_CARRIED + allowance.whole // 2, count)  # a file may lead millions
+            while end < last and file_at[end] == file:
                 end += 1
+            allowance.spend(1)
             stopped = self._open_at(turn, file, numbers[row:end], tasks[row:end])
             is_due = file in debts and file not in turn.skipped
             if is_due and any(self.carries(turn, need) for need in debts[file]):
@@ -294,9 +295,10 @@ class Reading:
         for need in self._room.productions:
             index = need.index
             if index and index.minors and index.home is not None and self.carries(turn, need):
-                files, tasks = index.minors.at(turn.cartridge)
+                files, rows = index.minors.at(turn.cartridge)
+                tasks = index.first_with(need.marks, WAITING, rows)
                 wanted = (need.marks[tasks] == WAITING) & ~self._buffer.counted[files]
-                pairs = distinct(files[wanted].astype(np.int64) << 32 | index.home[tasks[wanted]])
+                pairs = distinct(files[wanted].astype(np.int64) << 32 | index.home[rows[wanted]])
                 for pair in pairs[: 4 * MAX_EARLY].tolist():
                     gap = places.get(pair & 0xFFFFFFFF, 0)
                     gaps[pair >> 32] = min(gap, gaps.get(pair >> 32, gap))
@@ -324,7 +326,7 @@ class Reading:
         if found := self._books.waiting_at(need, cartridge):
             campaign, task = need.queue.campaign, found[1].item(len(found[1]) // 2)
             inputs = campaign.inputs(task)
-            leads = index.leads_among(campaign.tasks.offsets.item(task), inputs)
+            leads = index.leads_among(task, inputs)
             for file in inputs:
                 if self._files.size.item(file) > ERRAND * scale.toll_bytes and file not in leads:
                     self._room.pin(file, need, scale.cap_bytes)

@@ -26,6 +26,7 @@ WORTH = 96  # debts get a mount once the tasks that wait for them hold this part
 NEAR = 2  # times the drives: a cartridge so near the route's head is swept when it has debts
 TRIES = 8  # the bound on every search
 MAX_OPENED_WHOLE = 4_096  # tasks of one stop
+ERRAND_TURNS = 2  # allowances: a stop whose files have more readers is swept, which can pause
 
 MayHave = Callable[[Need, int], bool]  # says whether the campaign may have a cartridge now
 
@@ -39,6 +40,7 @@ class Routes:
         scale: Scale,
     ) -> None:
         self._files, self._media, self._scale = context.catalog.files, media, scale
+        self._most_readers = ERRAND_TURNS * context.allowance.whole
         self._books, self._room, self._turns, self._reading, self._balance = rules
         self.awaits_line = False  # a linked production is about to come in, and change the routes
         self.resume: dict[int, int] = {}  # cartridge: where its last sweep was interrupted
@@ -172,7 +174,7 @@ class Routes:
         What is opened whole passes the limits on backlogs, so it must be little of the cap.
         """
         others = (it for it in self._room.productions if it is not need and cartridge in it.stops)
-        if len(files) > MAX_OPENED_WHOLE:
+        if len(files) > MAX_OPENED_WHOLE or self._books.readers_of(files) > self._most_readers:
             return False
         if not all(self._turns.passes_over(need, other) for other in others):
             return False
