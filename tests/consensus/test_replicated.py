@@ -162,7 +162,11 @@ async def test_a_seal_makes_the_cluster_form_anew(tmp_path: Path) -> None:
         with pytest.raises(Lost):
             await leader.append(b"unmarked")
         await cluster.settled()
-        assert leader.log.membership.gate.standing.generation.number == 8
+        # Two founders may each undo the other, and each attempt takes a number.
+        gates = [it.log.membership.gate for it in cluster.keepers.values()]
+        await cluster.until(
+            lambda: all((it := g.standing.generation) and it.number > 7 for g in gates)
+        )
 
 
 async def test_a_follower_that_took_a_dropped_entry_starts_over(tmp_path: Path) -> None:

@@ -39,9 +39,15 @@ class Scene:
         return list(self.folder.glob(f"cluster/data/{node}/pins/*.ok"))
 
 
+def with_slots(slots):
+    """Each slot's task and one more must be staged. How many others are is up to the scheduler."""
+    return pytest.mark.parametrize("scene", [slots], indirect=True)
+
+
 @pytest.fixture
-def scene(tmp_path):
-    options = "--coordinators", 1, "--storage", 3, "--slots", 2, "--cap", f"{CAP_BYTES}B"
+def scene(tmp_path, request):
+    slots = getattr(request, "param", 2)
+    options = "--coordinators", 1, "--storage", 3, "--slots", slots, "--cap", f"{CAP_BYTES}B"
     hsm = start_on_hsm(carousel := Shell(tmp_path), RAW, *options)
     with carousel.cluster() as local, Client(carousel.site) as client:
         carousel("inventory", "add", "cluster/raw.csv")
@@ -56,6 +62,7 @@ def test_a_file_that_was_online_before_stays_online(scene):
     assert scene.hsm.online() == ["a1"] and "a1" not in scene.hsm.calls("release")
 
 
+@with_slots(7)
 def test_recalls_that_cannot_be_cancelled_count_until_they_are_released(scene):
     (scene.hsm.folder / "queues").touch()
     scene.submit("first", "/a*")
@@ -97,9 +104,12 @@ def test_a_release_that_failed_is_not_made_good_under_a_new_claim(scene):
     eventually(lambda: not scene.hsm.online())
 
 
+@with_slots(7)
 def test_the_files_of_a_node_that_never_returns_are_released(scene):
-    scene.submit("first", "/a*")
-    eventually(lambda: scene.pins("s2") and len(scene.pins()) >= 7)
+    """No copy is on order at the kill. Such a one would go only at the node's write-off."""
+    scene.submit("first", "/a[0-6]")
+    eventually(lambda: scene.client.status().campaigns[0].running == 7)
+    assert eventually(lambda: len(scene.pins()) == 7) and scene.pins("s2")
     scene.local.kill("s2")
     scene.carousel("cancel", "first", "--yes")
     eventually(lambda: not scene.hsm.online(), 60)
@@ -117,10 +127,11 @@ def test_the_recalls_of_a_tape_service_that_has_lost_its_disk_are_released(scene
     eventually(lambda: not scene.hsm.online())
 
 
+@with_slots(6)
 def test_a_file_that_rots_online_is_recalled_anew_though_it_has_no_checksum(scene):
     scene.submit("first", "/a*")
     eventually(lambda: len(scene.pins()) >= 7)
-    eventually(lambda: scene.client.status().campaigns[0].running == 2)
+    eventually(lambda: scene.client.status().campaigns[0].running == 6)
     for name in (rotted := scene.hsm.online()):
         (scene.hsm.root / name).write_bytes(bytes(reversed(RAW[name])))
     scene.finish("first", 9)

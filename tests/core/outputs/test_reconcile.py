@@ -67,12 +67,17 @@ async def test_a_node_is_checked_if_its_word_of_a_loss_may_not_have_been_recorde
     await cluster.settled()
     database = Layout(cluster.site.data("s1") / "outputs").database
     with contextlib.closing(sqlite3.connect(database)) as db, db:
+        (used,) = db.execute("SELECT used_bytes FROM state")
         db.execute("DELETE FROM outputs WHERE attempt = ?", (cluster.key(1).attempt,))
+        # Or the node would see a roll-back and restart, and be checked for that reason.
+        db.execute("UPDATE state SET used_bytes = ?", used)
+    incarnation = cluster.live("s1").facts.incarnation
     answers = []  # which the leader does not act on
     cluster.outputs.ask(cluster.live("s1"), -1, CheckOutputs(-1, [cluster.key(1)]), answers.append)
     await until(lambda: answers)
     assert await fail_over(cluster, monkeypatch) == {"s1"}
     await cluster.healthy(range(3))
+    assert cluster.live("s1").facts.incarnation == incarnation
 
 
 async def test_failovers_do_not_put_off_the_routine_check(cluster, monkeypatch):
