@@ -83,6 +83,7 @@ def restore(site: Site, leader: str) -> None:
         shutil.rmtree(site.cluster / "data" / name)
     site.carousel("restore", backup, "--yes")
     site.carousel("up")
+    site.carousel("accept", "--all", "--yes")
 
 
 def is_delivered_once(site: Site, folder: Path) -> bool:

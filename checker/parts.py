@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from subprocess import CalledProcessError
 
+from carousel.errors import Unavailable
 from checker import archive, partial, restored, rolling, scenes, services, upgrade, weeks
 from checker.lab import OUTAGE_S, SHORT_S, Lab, both_ways, scaled
 from checker.local import LAST_SAMPLE_S, checker, noted, until
@@ -273,6 +274,11 @@ def restore_unheard(lab: Lab) -> None:
             return True
         return False
 
+    def accepted() -> bool:
+        with suppress(Unavailable):
+            return restored.accept_all(lab.client)
+        return False
+
     with noted(lab.recorder, "storage", "all", "restart"):
         for machine in sorted(lab.of("coordinator"), key=lambda one: one is leader):
             machine.stop()
@@ -286,6 +292,8 @@ def restore_unheard(lab: Lab) -> None:
             for machine in {*lab.of("coordinator"), *lab.of("storage")} - {leader}:
                 machine.start()
             time.sleep(SHORT_S)  # the others must not form a cluster without it
+            leader.start()
+            until(lambda: lab.on(CLIENTS, accepted), "the restore to be accepted")
     lab.mend()
 
 

@@ -3,13 +3,14 @@
 import itertools
 import tempfile
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
 from carousel.client import Client
-from carousel.protocol.commands import Amend, ChangeCampaign, DestinationChange, Redo
-from carousel.protocol.status import CampaignStatus
+from carousel.errors import Conflict
+from carousel.protocol.commands import AcceptRestore, Amend, ChangeCampaign, DestinationChange, Redo
 from checker.history import PRODUCED
 from checker.load import fetch
 from checker.local import until
@@ -38,7 +39,7 @@ def look(client: Client, record: Path) -> dict:
         )
         return [row["attempt"] for row in rows if row["committed_at"] < restored_at]
 
-    def settled(resuming: bool = False) -> bool:
+    def settled() -> bool:
         """Meanwhile it does what the manual says of steps and deliveries after a restore."""
         status = client.status()
         for step in (c.name for c in status.campaigns if c.reads and c.unreadable):
@@ -46,12 +47,7 @@ def look(client: Client, record: Path) -> dict:
             client.command(Redo(campaign=step, name=name, missing_inputs=True))
         for name in {a.subject for a in status.alarm_details if a.kind == "delivery_refused"}:
             client.command(Amend(campaign=name, destination=DestinationChange(path=APART)))
-        held = [a.subject for a in status.alarm_details if a.kind == "redo_unfinished"]
-        # A held step may wait for inputs that are looked for only after `resume`.
-        ended = all(c.finished_at or (held and is_idle(c)) for c in status.campaigns)
-        if ended and held and resuming:
-            client.command(ChangeCampaign(campaign=held[0], verb="resume"))
-            return False
+        ended = accept_all(client) and all(c.finished_at for c in status.campaigns)
         return not status.buffer.files and ended
 
     history = read(record)
@@ -60,11 +56,10 @@ def look(client: Client, record: Path) -> dict:
     for campaign in client.status().campaigns:
         if campaign.state in ("paused", "suspended"):
             client.command(ChangeCampaign(campaign=campaign.name, verb="resume"))
-    until(settled, "the restored campaigns to end", pause_s=PAUSE_S)
-    for row in history:  # the manual: a redo since the backup is forgotten, so give it again
+    for row in history:  # the manual: give each command since the backup again, and then accept
         if row["kind"] == "order" and row["verb"] in ORDERS and row["campaign"] in known:
             client.command(msgspec.convert(row["command"], ORDERS[row["verb"]]))
-    until(lambda: settled(resuming=True), "the redos to end", pause_s=PAUSE_S)
+    until(settled, "the restored campaigns to end", pause_s=PAUSE_S)
     problems = msgspec.to_builtins(client.audit().problems)
     for plan in plans:
         # The fetch comes first, since an output may yet be removed and none can appear.
@@ -81,9 +76,13 @@ def look(client: Client, record: Path) -> dict:
     return {"campaigns": campaigns, "productions": productions, "problems": problems}
 
 
-def is_idle(campaign: CampaignStatus) -> bool:
-    waiting = campaign.state == "held" or (campaign.reads and campaign.state != "delivering")
-    return bool(waiting) and not campaign.running
+def accept_all(client: Client) -> bool:
+    """Accept the campaigns that the restore holds. Say whether there was none."""
+    held = [a.subject for a in client.status().alarm_details if a.kind == "restore_unaccepted"]
+    for name in held:
+        with suppress(Conflict):  # until its manifests have been read
+            client.command(AcceptRestore(campaign=name))
+    return not held
 
 
 def fetched(client: Client, campaign: str) -> list[str]:

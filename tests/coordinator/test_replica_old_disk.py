@@ -46,4 +46,5 @@ def test_it_serves_nothing_until_its_owner_restores_it(tmp_path, witnesses_come_
         carousel("restore", "old.tar", "--name", "c1", "--yes")
         local.start("c1")
         local.wait_ready()
+        carousel("accept", "--all", "--yes")
         carousel("submit", "all.toml", "--wait")

@@ -17,9 +17,9 @@ from carousel.core.catalog.campaign import NO_NODE
 from carousel.errors import Conflict
 from carousel.protocol.base import first_id
 from carousel.protocol.commands import (
+    AcceptRestore,
     Amend,
     CampaignSpec,
-    ChangeCampaign,
     DeleteOutputs,
     Destination,
     DestinationChange,
@@ -234,15 +234,16 @@ def test_what_is_made_from_a_held_campaign_is_held_with_it():
     restored(site, [0], 2)
     site.restart()
     site.step("merge", "skim", {"files_per_task": 2})
-    site.settle()
+    site.wait(200)
     status = site.status()
     assert [row.ending for row in status.campaigns] == ["held", "complete", "held", "held"]
-    assert [alarm.commands for alarm in status.alarm_details] == [("carousel resume reco",)]
-    site.command(ChangeCampaign(campaign="reco", verb="resume"))
+    assert {alarm.commands for alarm in status.alarm_details} == {("carousel accept reco",)}
+    site.command(ACCEPT)
+    site.settle()
     assert {row.ending for row in site.status().campaigns} == {"complete"}
 
 
-RESUME, ALL = ChangeCampaign(campaign="reco", verb="resume"), [0, 1, 2, 3]
+ACCEPT, ALL = AcceptRestore(campaign="reco"), [0, 1, 2, 3]
 
 
 class Looking(Delivering):
@@ -281,10 +282,11 @@ def delivered_and_held(drop: bool = False, flags: int = r.TaskFlag.DELIVERED, **
 def test_a_held_campaign_keeps_what_a_step_has_read_until_it_is_delivered_anew(way: str):
     site = delivered_and_held(**{way: True})
     site.step("skim", "reco")
-    site.settle()
-    assert site.kept("reco") == ALL
-    site.command(RESUME)
     site.wait(200)
+    assert site.kept("reco") == ALL
+    site.command(ACCEPT)
+    site.settle()
+    assert site.status("skim").committed == 4
     assert site.kept("reco") == ALL
     deliver(site)
     assert site.kept("reco") == []
@@ -294,8 +296,8 @@ def test_so_it_does_if_its_destination_is_removed_meanwhile():
     site = delivered_and_held(intermediate=True)
     site.command(Amend(campaign="reco", destination=DestinationChange(remove=True)))
     site.step("skim", "reco")
+    site.command(ACCEPT)
     site.settle()
-    site.command(RESUME)
     site.restart()
     site.wait(200)
     assert site.kept("reco") == ALL
@@ -305,7 +307,7 @@ def test_nor_does_a_deletion_take_them_for_delivered():
     site = delivered_and_held()
     delete(site)
     assert site.kept("reco") == ALL
-    site.command(RESUME)
+    site.command(ACCEPT)
     deliver(site)
     delete(site)
     assert site.kept("reco") == []
@@ -320,9 +322,10 @@ def test_a_held_step_drops_its_own_once_the_hold_of_its_parent_ends():
     restored(site, [0], 2)
     site.restart()
     site.step("merge", "skim")
-    site.settle()
+    site.wait(200)
     assert site.kept("skim") == ALL
-    site.command(RESUME)
+    site.command(ACCEPT)
+    site.settle()
     site.wait(200)
     assert site.kept("skim") == []
 
@@ -332,7 +335,7 @@ DROPPED = r.TaskFlag.DELIVERED | r.TaskFlag.DROPPED
 
 def test_a_dropped_output_counts_as_delivered_only_once_it_is_found_again():
     site = delivered_and_held(drop=True, flags=DROPPED)
-    assert "4 outputs delivered and dropped before will be looked" in site.command(RESUME).message
+    assert "4 outputs delivered and dropped before will be looked" in site.command(ACCEPT).message
     for _ in range(2):
         site.wait(200)
         row = site.status("reco")
@@ -341,17 +344,18 @@ def test_a_dropped_output_counts_as_delivered_only_once_it_is_found_again():
 
 
 def test_those_of_a_step_are_not_called_lost_while_its_parent_keeps_them_from_being_found():
-    site, resume = Works(4), ChangeCampaign(campaign="skim", verb="resume")
+    site, accept = Works(4), AcceptRestore(campaign="skim")
     site.head("reco")
     site.step("skim", "reco", destination=Destination(url="/results", drop=True))
     site.settle()
     site.catalog.apply(r.OutputsFlagged(site.now, 1, r.pack(ALL), DROPPED))
+    site.catalog.apply(r.OwnerChanged(site.now, 1, "bob"))
     restored(site, [0, 1], 2)
     site.restart()
-    refusal = site.command(resume)
-    assert isinstance(refusal, Conflict) and "carousel resume reco" in str(refusal)
-    site.command(RESUME)
-    assert "4 outputs delivered and dropped before will be looked" in site.command(resume).message
+    refusal = site.command(accept)
+    assert isinstance(refusal, Conflict) and "carousel accept reco" in str(refusal)
+    site.command(ACCEPT)
+    assert "4 outputs delivered and dropped before will be looked" in site.command(accept).message
 
 
 def test_a_new_leader_looks_for_them_though_every_node_joins_before_it_has_counted_its_losses():
@@ -363,14 +367,14 @@ def test_a_new_leader_looks_for_them_though_every_node_joins_before_it_has_count
     site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack(ALL), DROPPED))
     site.wait(200)
     restored(site, [0], 2)
-    site.command(RESUME)
+    site.command(ACCEPT)
     site.restart()
     site.wait(20)
     assert (site.engine.outputs.out_of_reach(0), site.engine.outputs.lost(0)) == (4, 0)
     assert site.engine.outputs.deliveries._delivery_queues[0]._lost == set(ALL)
 
 
-def resumed_with_a_step(dropped: list[int], drop: bool = True) -> Works:
+def accepted_with_a_step(dropped: list[int], drop: bool = True) -> Works:
     """The step has read nothing, and so claims every output."""
     site = Works(12)
     site.head("reco", destination=Destination(url="/results", drop=drop))
@@ -378,7 +382,7 @@ def resumed_with_a_step(dropped: list[int], drop: bool = True) -> Works:
     site.step("skim", "reco", seconds=10**6)
     site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack(dropped), DROPPED))
     restored(site, [0], 2)
-    site.command(RESUME)
+    site.command(ACCEPT)
     site.restart()
     site.wait(20)
     return site
@@ -390,22 +394,22 @@ def arrive(site: Works, tasks: list[int]) -> None:
 
 @pytest.mark.parametrize("drop", [True, False])
 def test_only_an_output_that_had_been_dropped_is_dropped_for_being_found(drop: bool):
-    site = resumed_with_a_step([1, 9], drop)
+    site = accepted_with_a_step([1, 9], drop)
     site.engine.context.record(r.OutputsMoved(site.now, 0, r.pack([2]), r.pack([NO_NODE] * 2)))
     arrive(site, [1, 2, 3, 9])
     assert site.kept("reco") == [task for task in range(12) if task not in (1, 9)]
 
 
 def test_a_second_restore_leaves_the_drops_that_the_first_took_back_marked():
-    site = resumed_with_a_step([9])
+    site = accepted_with_a_step([9])
     site.engine.context.record(r.OutputsFlagged(site.now, 0, r.pack([1]), DROPPED))
     restored(site, [0], 4)
-    site.command(RESUME)
+    site.command(ACCEPT)
     assert np.flatnonzero(site.catalog.campaigns[0].only_sought(np.arange(12))).tolist() == [1, 9]
 
 
 def test_outputs_that_are_only_looked_for_take_no_room_from_their_campaign():
-    site = resumed_with_a_step([1, 2, 9])
+    site = accepted_with_a_step([1, 2, 9])
     waiting = site.engine.scheduler.step_manager._intermediates[0]._count_kept
     assert waiting() == 9
     arrive(site, [1])
@@ -445,7 +449,7 @@ def test_of_the_dropped_outputs_just_those_that_a_forgotten_collect_took_are_los
         local.start()
         local.wait_ready()
         shell("wait", "reco", status=3)
-        shell("resume", "reco")
+        shell("accept", "reco", "--yes")
         shell("wait", "reco", status=7)
         row = client.campaign("reco")
         assert (row.delivered, row.outputs_lost) == (2, 1)
@@ -477,13 +481,13 @@ def test_outputs_that_a_forgotten_redo_superseded_are_not_handed_out(tmp_path, a
         shell("wait", "reco", status=3)
         row = client.campaign("reco")
         assert (row.ending, row.delivered) == ("held", 0)
-        assert "carousel resume reco" in shell("outputs", "reco", "--fetch", "got", status=2)
+        assert "carousel accept reco" in shell("outputs", "reco", "--fetch", "got", status=2)
         assert not (tmp_path / "got").exists()
         if again:
             shell(*redo)
             shell("wait", "reco", status=3)
             assert not client.campaign("fix").delivered
-        shell("resume", "reco")
+        shell("accept", "reco", "--yes")
         shell("wait", "reco")
         shell("outputs", "reco", "--fetch", "got")
     wanted = b"good\n" if again else b"bad\n"
@@ -491,8 +495,8 @@ def test_outputs_that_a_forgotten_redo_superseded_are_not_handed_out(tmp_path, a
     assert list(standing(results).values()) == [wanted] * 3
 
 
-def test_resume_says_how_many_listed_outputs_went_to_an_earlier_destination():
+def test_acceptance_says_how_many_listed_outputs_went_to_an_earlier_destination():
     move(site := delivered_and_held(drop=True, flags=DROPPED | r.TaskFlag.LISTED))
     site.engine.context.record(r.ManifestsRead(site.now, 0, "/elsewhere/", 0))
-    assert "4 outputs went to an earlier destination" in site.command(RESUME).message
+    assert "4 outputs went to an earlier destination" in site.command(ACCEPT).message
     assert site.kept("reco") == []

@@ -43,9 +43,11 @@ def record(carousel: Shell, coordinators: int) -> None:
         carousel("backup", "late.tar")
 
 
-def finish(carousel: Shell, campaigns: list[str], raw: dict[str, bytes]) -> None:
+def finish(carousel: Shell, campaigns: list[str], raw: dict[str, bytes], restored=False) -> None:
     with carousel.cluster():
         assert [row["name"] for row in carousel.json("status")["campaigns"]] == campaigns
+        if restored:
+            carousel("accept", "--all", "--yes")
         carousel("wait", *campaigns, "--timeout", "2m")
         for name in campaigns:
             shutil.rmtree(folder := carousel.folder / name, ignore_errors=True)

@@ -25,6 +25,7 @@ def test_an_output_with_a_tombstone_stays_if_its_successor_is_damaged(
     if restored:
         carousel("restore", "catalog.tar", "--yes")
     with carousel.cluster():
+        carousel("accept", "--all", "--yes")
         carousel("wait", "reco", "--timeout", "2m")
         assert list(tmp_path.glob("out/*/*/old")) == [last]
         assert carousel.json("status", "reco")["collects_stopped"] == 1

@@ -52,6 +52,7 @@ def test_a_replacing_redo_finishes_and_replaces_nothing_more(tmp_path, monkeypat
     if restored:
         carousel("restore", "catalog.tar", "--yes")
     with carousel.cluster():
+        carousel("accept", "--all", "--yes")
         carousel("wait", "reco", "skim", "--timeout", "2m")
         for name, folder in zip(("reco", "skim"), before, strict=True):
             carousel("collect", name, "--yes")

@@ -22,6 +22,7 @@ def test_a_redo_a_delete_a_move_a_breaker_and_half_read_tasks_finish(tmp_path, m
     if how == "its backup":
         carousel("restore", "catalog.tar", "--yes")
     with carousel.cluster() as local:
+        carousel("accept", "--all", "--yes")
         for node in ("c1", "s1") if how == "with kills" else ():
             carousel("limit", "--drives", 1)
             need(carousel.json("status", "joined")["open"])

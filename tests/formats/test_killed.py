@@ -76,7 +76,7 @@ def test_a_log_of_0_3_0(tmp_path, monkeypatch, backup):
     for step in "format.json", "index", "blobs  5", "storage", *["restore"] * bool(backup):
         assert step in steps
     raw = write_files(tmp_path / "raw", rosters.FILES, rosters.MOST_BYTES)
-    rosters.finish(carousel, ["first", "second", "waiting"], raw)
+    rosters.finish(carousel, ["first", "second", "waiting"], raw, restored=bool(backup))
 
 
 def test_a_checkpoint_in_the_form_that_0_3_0_wrote(tmp_path):

@@ -115,12 +115,15 @@ class Restorable(Delivering):
     def back_up(self):
         return snapshot.take(self.catalog, whole=True), self.ledger.copy()
 
-    def restore(self, saved):
-        """No witness tells of any redo."""
+    def restore(self, saved, accept=True):
+        """No witness tells of any redo. One that the manifests tell of holds its campaign anew."""
         self.ledger = saved[1].copy()
         self.restart(saved[0])
         floor = first_id(self.engine.context.epoch + 1)
-        self.catalog.apply(r.RestoredFromBackup(self.now, floor, True))
+        self.catalog.apply(r.RestoredFromBackup(self.now, floor, True, holds=True))
+        for it in self.catalog.campaigns if accept else ():
+            if it.facts.restored and not it.facts.redo_forgotten:
+                self.catalog.apply(r.OutputsAccepted(self.now, it.id))
         self.restart()
         self.wait(100)
 

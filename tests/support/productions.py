@@ -139,15 +139,18 @@ class Works(Site):
 
     def restart(self, saved=None):
         """A new leader, from a checkpoint: the `saved` one, or else one of now."""
-        facts, pages = saved or snapshot.take(self.catalog, whole=True)
+        self.catalog = self.catalog_in(saved or snapshot.take(self.catalog, whole=True))
+        self.fail_over()
+
+    def catalog_in(self, checkpoint):
+        facts, pages = checkpoint
 
         def load(blob):
             return (FileBatch if "size" in self._blobs[blob].schema.names else TaskBatch)(
                 self._blobs[blob]
             )
 
-        self.catalog = snapshot.restore(facts, pages.items(), load)
-        self.fail_over()
+        return snapshot.restore(facts, pages.items(), load)
 
     def given(self, name):
         """For each valid output of a step, the files that its attempt was given."""

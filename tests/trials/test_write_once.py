@@ -20,6 +20,10 @@ NAMES = ("reco", "skim")
 MOVES = 25
 
 
+def commits(campaign) -> int:
+    return sum(campaign.facts.counts[TaskState.COMMITTED :])
+
+
 class Walk:
     tasks, with_raw = 4, False
 
@@ -41,11 +45,18 @@ class Walk:
 
     def resume(self) -> None:
         for name in NAMES:
+            self.site.command(c.AcceptRestore(campaign=name))
             self.site.command(c.ChangeCampaign(campaign=name, verb="resume"))
 
     def restore(self) -> None:
         self.seen["restores"] += 1
-        self.site.restore(self.rng.choice(self.backups))
+        site, saved = self.site, self.rng.choice(self.backups)
+        site.restore(saved, accept=False)
+        for now, then in zip(
+            site.catalog.campaigns, site.catalog_in(saved[0]).campaigns, strict=False
+        ):
+            assert commits(now) == commits(then)  # until it is accepted, nothing runs or goes
+            assert kept(now, slice(then.tasks.count))[kept(then, slice(None))].all()
 
     def land_late(self) -> None:
         """Any request that was ever sent may reach the destination, once more or at last."""
@@ -224,6 +235,10 @@ class SealedWalk(Walk):
         self.rng = Random(seed)
         self.site = Restorable(path=OWN, drop=self.rng.random() < 0.3, settle=False)
         self.backups, self.seen = [self.site.back_up()], Counter()
+
+    def restore(self) -> None:
+        super().restore()
+        self.site.command(c.AcceptRestore(campaign="reco"))  # a held campaign is not sealed
 
     def lose_a_copy(self) -> None:
         site, task = self.site, self.rng.randrange(4)

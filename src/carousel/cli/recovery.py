@@ -17,6 +17,8 @@ from carousel.cli.common import (
 )
 from carousel.common import units
 from carousel.errors import BadInput, Conflict, NotFound
+from carousel.protocol import commands
+from carousel.protocol.status import CampaignQuery
 
 if TYPE_CHECKING:
     from carousel.consensus.restore import Report
@@ -110,7 +112,9 @@ def _losses(report: "Report") -> str:
         f"{held} {count}.\n"
         "Tasks that were committed since will run again, and their first outputs stay on the "
         "storage nodes.\nStaged files stay, but for those that have been corrected since.\n"
-        "Campaigns, inventories and decisions since must be given again."
+        "Campaigns that have anything left to do are held. Give each command since the backup "
+        "again, in its first order, and then `carousel accept` them.\n"
+        "A cap that was lowered since stays as low as the storage nodes knew it."
         f"{_forgotten(report)}{_REVOKED}"
     )
 
@@ -118,19 +122,50 @@ def _losses(report: "Report") -> str:
 def _forgotten(report: "Report") -> str:
     from carousel.consensus.frames import KEPT_REDOS
 
-    redos = report.forgotten_redos
+    redos = [_with_its_cause(name) for name in report.forgotten_redos]
     names = ", ".join(redos) + ", and perhaps earlier ones" * (len(redos) >= KEPT_REDOS)
     text = bool(redos) * f"\nThese redos are forgotten: {names}."
     if not report.redos_known:
         text += (
             "\nToo few witnesses can tell what was redone since. Unless more can at the next "
-            "start, every campaign is held."
+            "start, every campaign is held, also those that have ended."
         )
     elif report.holds_campaigns:
         text += "\nCampaigns whose outputs were redone since are held, and `status` names them."
-    else:
-        return text
-    return f"{text} Give the redos again, and then `resume` each campaign."
+    return text
+
+
+def _with_its_cause(redo: str) -> str:
+    amended, is_rerun, _ = redo.rpartition(commands.TRIAL_RERUN)
+    return f"{redo} (for it, amend {amended} again)" if is_rerun else redo
+
+
+def accept(
+    campaigns: Annotated[list[str] | None, typer.Argument(help="Their names.")] = None,
+    every: Annotated[bool, typer.Option("--all", help="Every campaign that is held.")] = False,
+    dry_run: DryRunOption = False,
+    yes: YesOption = False,
+    cluster: ClusterOption = DEFAULT_CLUSTER,
+    as_json: JsonOption = False,
+) -> None:
+    """Let campaigns go on after a restore. First give again each command that it has forgotten."""
+    if every == bool(campaigns):
+        raise BadInput("name the campaigns to accept, or give --all")
+    with common.connect(cluster) as client:
+        names = campaigns or [it.name for it in client.campaigns(CampaignQuery(state="held"))]
+
+        def give(*, dry_run: bool) -> commands.Outcome:
+            asked = (commands.AcceptRestore(campaign=name, dry_run=dry_run) for name in names)
+            outcomes = list(map(client.command, asked))
+            changed = [it for it in outcomes if it.changed]
+            lines = dict.fromkeys(it.message for it in changed or outcomes[: len(campaigns or ())])
+            message = "\n".join(lines) or "nothing to change: no campaign needs an acceptance"
+            return commands.Outcome(changed=bool(changed), message=message)
+
+        if not (yes or dry_run) and (effect := give(dry_run=True)).changed:
+            common.confirm(f"If you go ahead: {effect.message.replace('dry run: ', '')}.", yes)
+        outcome = give(dry_run=dry_run)
+    common.emit(outcome, as_json, outcome.message)
 
 
 def replace_coordinator(
@@ -168,5 +203,5 @@ def replace_coordinator(
 
 
 def register(app: typer.Typer) -> None:
-    for command in (backup, restore, replace_coordinator):
+    for command in (backup, restore, accept, replace_coordinator):
         app.command(rich_help_panel=common.REPAIR)(command)

@@ -41,7 +41,7 @@ ScriptOption = Annotated[
 
 CAMPAIGN_VERBS: dict[Literal["pause", "resume", "suspend", "cancel"], str] = {
     "pause": "Start no more of a campaign's tasks. It keeps its claims, and its staged files.",
-    "resume": "Let a paused or suspended campaign go on, or one that a restore has held.",
+    "resume": "Let a paused or suspended campaign go on.",
     "suspend": "Withdraw a campaign's claims until `resume`. What it had staged is read again.",
     "cancel": "End a campaign for good, and withdraw its claims. Committed outputs stay.",
 }

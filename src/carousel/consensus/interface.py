@@ -61,6 +61,7 @@ class Restored(msgspec.Struct, array_like=True):
     at: float = 0  # releases up to 0.3.0 recorded no time
     # The generation and origin of the backup's head, while `redone` awaits the witnesses' word.
     unvouched: tuple[int, int] | None = None
+    holds: bool = False  # up to format 4, campaigns went on with no acceptance
 
 
 class Lost(Exception):

@@ -98,6 +98,7 @@ async def restore(
             )
             restored = Restored(sequence, epoch + 1, keeps_shares=False, at=time.time())
             restored.lossless = exact and not lost_entries
+            restored.holds = not restored.lossless
             if not (known.mark and report.redos_known):
                 restored.unvouched = history.head.generation, history.head.origin
             held = redone if report.redos_known else (*redone, forgotten.unknown(head))

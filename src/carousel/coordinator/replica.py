@@ -138,7 +138,9 @@ class Replica:
                     case Restored():
                         facts = first_id(item.epoch), item.keeps_shares, item.lossless
                         redone = [c.id for c in self.catalog.campaigns if _lost_a_redo(c, item)]
-                        self.catalog.apply(r.RestoredFromBackup(item.at, *facts, redone))
+                        self.catalog.apply(
+                            r.RestoredFromBackup(item.at, *facts, redone, item.holds)
+                        )
                     case _:
                         await self._begin(item)
                         return cast(Term, item)

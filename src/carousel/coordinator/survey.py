@@ -26,8 +26,8 @@ MOST_TURN_PARTS, WORKERS_PER_PART = 5, 1_000
 MAX_ALARMS_OF_A_KIND = 100
 # These are read off a campaign's row, or its deliveries.
 _OF_A_ROW = (
-    "campaign_stalled", "outputs_cramped", "outputs_doubtful", "outputs_spared", "redo_unfinished",
-    "delivery_refused", "delivery_failing", "delivery_not_archived",
+    "campaign_stalled", "outputs_cramped", "outputs_doubtful", "redo_unfinished",
+    "restore_unaccepted", "delivery_refused", "delivery_failing", "delivery_not_archived",
 )  # fmt: skip
 
 

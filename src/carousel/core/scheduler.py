@@ -19,6 +19,7 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Unclaimed
+from carousel.core.catalog.ties import with_all_made_from
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, EXPIRED, UP, Kind, Presence, State
@@ -416,6 +417,8 @@ class Scheduler(Observed):
             case r.CampaignHeld() | r.CampaignReleased():
                 self.queues.upset(queue := self.queues.all[record.campaign])
                 self._relist([queue])
+            case r.OutputsAccepted() | r.RedoForgotten():
+                self._restore_hold_changed(record)
             case r.TasksFormed() | r.TasksRepeated() | r.Growing():
                 self._step_grew(record)
             case r.Reconfigured():
@@ -554,6 +557,10 @@ class Scheduler(Observed):
             self.preemption.sweep_begun(queue)
         elif not self.buffer.servable[queue.campaign.tasks.inputs_of(tasks)].all():
             self._changed(queue)
+
+    def _restore_hold_changed(self, record: r.OutputsAccepted | r.RedoForgotten) -> None:
+        for member in with_all_made_from(self.queues.all[record.campaign].campaign):
+            self._amended(r.Paused(record.at, member.id, not member.may_run))
 
     def _amended(self, record: r.Paused | r.Amended) -> None:
         queue = self.queues.all[record.campaign]

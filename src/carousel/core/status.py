@@ -107,7 +107,7 @@ class _Rows:
             campaign.facts.phase == Phase.CANCELLED,
             state in ("done", "cancelled"),
         )
-        delivers = wait.block.kind is not kinds.REDO_FORGOTTEN and (
+        delivers = wait.block.kind is not kinds.UNACCEPTED and (
             (state == "held" or why.limit == "parent") and self.look.context.is_delivering(campaign)
         )
         if not endings.has_run_out(campaign):
@@ -145,7 +145,7 @@ class _Rows:
         campaign, wait, catalog = queue.campaign, self.waits[queue], self.look.catalog
         name, has_run_out = campaign.name, endings.has_run_out(campaign)
         owing = (catalog.campaign(it).root.supplies for it in catalog.site.follow_ups_owed)
-        block = endings.forgotten_redo(campaign) if has_run_out or wait.state == "held" else None
+        block = endings.restore_hold(campaign)
         if not block and has_run_out and delivery.left and not campaign.facts.on_trial:
             kind = kinds.DELIVERY_LATE if delivery.alarms else kinds.DELIVERING
             kind = kinds.DELIVERY_REFUSED if delivery.is_refused else kind

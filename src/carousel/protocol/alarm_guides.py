@@ -90,7 +90,7 @@ GUIDES: dict[str, Guide] = {
     "redo_unfinished": Guide(
         "campaign",
         "warning",
-        "A redo was begun and never finished, or a restore has forgotten a redo.",
+        "A redo was begun and never finished.",
         _RESULTS,
         "The owner gives the redo again, with the command in the alarm.",
     ),
@@ -124,12 +124,14 @@ GUIDES: dict[str, Guide] = {
         "`carousel inventory outdated NAME` lists the tasks. The owner redoes them, or accepts "
         "their outputs.",
     ),
-    "outputs_spared": Guide(
+    "restore_unaccepted": Guide(
         "campaign",
-        "info",
-        "After a restore, intermediate outputs are kept although their steps have read them.",
-        "The output area fills. No data is at risk.",
-        "Submit again any step that the restore forgot. Then give `carousel resume NAME`.",
+        "warning",
+        "A restore has forgotten the latest decisions, so the campaign and its steps are held.",
+        "The campaign's time. If it is accepted as it stands, it may run a replaced command, "
+        "deliver withdrawn outputs, or remove outputs that were to be kept.",
+        "The owner gives each command since the backup again, in its first order: every `amend`, "
+        "`redo`, `cancel` and new step. Only then comes `carousel accept NAME`.",
     ),
     "outputs_lost": Guide(
         "campaign",

@@ -129,6 +129,7 @@ class Reading(Strict, frozen=True, kw_only=True):
         return self.reduce and self.files_per_task is not None
 
 
+TRIAL_RERUN = ".trial-"  # between a campaign's name and a number: the redo that `amend` makes
 SUPPLIER_SUFFIX = ".shared"  # after a step's name: the campaign that stages its shared files
 SUPPLY = ["cp", "{input}", "{output}/copy"]  # that campaign's command
 
@@ -224,6 +225,12 @@ class ChangeCampaign(Command, frozen=True, kw_only=True):
     campaign: str
     verb: Literal["pause", "resume", "suspend", "cancel", "close", "accept_outdated"]
     leave_out: bool = False  # close it even if matching files cannot be taken in
+
+
+class AcceptRestore(Command, frozen=True, kw_only=True):
+    """End a restore's hold on all of this campaign's production that has its owner."""
+
+    campaign: str
 
 
 class Approve(Command, frozen=True, kw_only=True):
@@ -392,6 +399,7 @@ class TestHook(Command, frozen=True, kw_only=True):
 
 AnyCommand = (
     ChangeCampaign | ChangeTasks | Amend | Limit | HoldCartridge | DrainWorker | ChangeNode | Redo
+    | AcceptRestore
     | Approve | DeleteOutputs | Collect | SetGroup | RemoveGroup | SetCap | AddPool | FinishUpgrade
     | IssueToken | RevokeToken | SetOwner | SetHook | RemoveHook | TestHook
 )  # fmt: skip

@@ -67,6 +67,7 @@ def test_after_a_restore_only_what_the_destination_lacks_too_is_lost(carousel):
     carousel("restore", "catalog.tar", "--yes")
     carousel.local.start()
     carousel.local.wait_ready()
+    carousel("accept", "--all", "--yes")
     carousel("wait", "copy", "--timeout", "100s", status=7)
     copy = client.campaign("copy")
     assert (copy.delivered, copy.outputs_lost) == (FILES - 1, 1)

@@ -7,7 +7,7 @@ from carousel.protocol import commands as c
 from carousel.protocol.delivery import WriteManifest
 from tests.support.deliveries import OWN, URL, Restorable
 
-RESUME = c.ChangeCampaign(campaign="reco", verb="resume")
+ACCEPT = c.AcceptRestore(campaign="reco")
 
 
 def forgetting_a_redo(drop: bool, collect: bool) -> Restorable:
@@ -34,13 +34,13 @@ def test_nothing_counts_as_delivered_while_the_manifests_cannot_be_read():
 
 
 @pytest.mark.parametrize("drop", [True, False])
-def test_the_manifests_alone_tell_of_a_forgotten_redo_and_resume_reinstates_its_outputs(drop):
+def test_the_manifests_alone_tell_of_a_forgotten_redo_and_acceptance_reinstates_its_outputs(drop):
     site = forgetting_a_redo(drop, collect=False)
     assert (site.status("reco").ending, site.status("reco").delivered) == ("held", 0)
     assert isinstance(site.command(c.Collect(campaign="reco")), Conflict)
     assert site.place.standing() == site.winners() - {site.ledger[0, 0].attempt}
     site.place.files.clear()  # their owner has moved them on, which makes none of them lost
-    site.command(RESUME)
+    site.command(ACCEPT)
     site.wait(200)
     assert site.status("reco").ending == "complete" and site.place.standing() == site.winners()
 
@@ -48,7 +48,7 @@ def test_the_manifests_alone_tell_of_a_forgotten_redo_and_resume_reinstates_its_
 @pytest.mark.parametrize("drop", [True, False])
 def test_a_collected_output_never_counts_as_delivered_again(drop):
     site = forgetting_a_redo(drop, collect=True)
-    site.command(RESUME)
+    site.command(ACCEPT)
     for _ in range(2):
         site.wait(500)
         row = site.status("reco")
@@ -95,7 +95,7 @@ def test_only_the_manifests_since_the_backup_are_read():
 def test_an_output_that_was_reinstated_with_no_answer_is_retracted_by_its_next_redo():
     site = forgetting_a_redo(drop=False, collect=False)
     site.holds = lambda order: isinstance(order, WriteManifest) and site.carry_out(order)
-    site.command(RESUME)
+    site.command(ACCEPT)
     site.wait(5)
     site.redo("reco", [0], "again")
     site.holds = lambda order: False
@@ -111,7 +111,7 @@ def test_so_is_one_that_an_earlier_restore_reinstated():
         site.redo("reco", [0], name)
         site.settle()
         site.restore(saved)
-        site.command(RESUME)
+        site.command(ACCEPT)
         site.wait(200)
         assert site.place.standing() == site.winners()
     site.down = True
@@ -119,16 +119,18 @@ def test_so_is_one_that_an_earlier_restore_reinstated():
     site.redo("reco", [0], "last")
     site.down = False
     site.wait(200)
-    site.command(RESUME)
+    site.command(ACCEPT)
     site.settle()
     assert site.place.standing() == site.winners()
 
 
-def test_what_committed_during_a_hold_is_delivered_at_its_end():
+def test_a_redo_that_was_given_during_a_hold_is_delivered_after_its_end():
     site = forgetting_a_redo(drop=False, collect=False)
     site.redo("reco", [0], "again")
+    site.wait(1_000)
+    assert site.status("again").committed == 0
+    site.command(ACCEPT)
     site.settle()
-    site.command(RESUME)
     site.wait(20)
     assert site.status("again").delivered == 1
 
@@ -176,7 +178,7 @@ def test_an_output_that_never_arrived_is_not_reinstated():
     site.redo("reco", [0])
     site.settle()
     site.restore(saved)
-    site.command(RESUME)
+    site.command(ACCEPT)
     site.wait(200)
     assert site.place.standing() == site.winners() - {site.ledger[0, 0].attempt}
     del site.place.files["reco/t0/out"]

@@ -69,12 +69,12 @@ def replaced_by_an_old_release() -> tuple[Restorable, object]:
     return site, saved
 
 
-def resume(site, saved) -> None:
+def accept(site, saved) -> None:
     site.restore(saved)
     site.engine.context.record(r.RedoForgotten(site.now, 0))  # as a witness would tell
     site.down = False
     site.wait(200)
-    site.command(c.ChangeCampaign(campaign="reco", verb="resume"))
+    site.command(c.AcceptRestore(campaign="reco"))
     site.wait(200)
 
 
@@ -85,7 +85,7 @@ def test_what_an_old_release_delivered_is_not_lost_for_being_moved_on(upgraded):
     site.wait(200)
     assert site.status("reco").ending == "complete" and not site.engine.outputs.alarms()
     site.place.files.clear()
-    resume(site, saved)
+    accept(site, saved)
     row = site.status("reco")
     assert (row.delivered, row.ending) == (3 * upgraded, "incomplete")
     assert alarms(site) == ["outputs_not_found"]
@@ -96,7 +96,7 @@ def test_nor_does_what_it_replaced_count_as_delivered_after_a_change_of_path():
     amend(site, path=OWN)
     as_before_manifests(site)
     del site.place.files["reco/t0/out"]
-    resume(site, site.back_up())
+    accept(site, site.back_up())
     assert (site.status("reco").delivered, alarms(site)) == (3, ["outputs_not_found"])
 
 
@@ -110,7 +110,7 @@ def test_only_an_old_releases_outputs_are_looked_for_at_an_earlier_place(old):
     site.place.deliver = lambda _, delivery_item, answer: answer.elsewhere.append(
         delivery_item.key.attempt
     )
-    resume(site, site.back_up())
+    accept(site, site.back_up())
     sought = [
         list(it.elsewhere)
         for sent in site.orders_of("DeliverOutputs")

@@ -29,15 +29,15 @@ def test_a_superseded_intermediate_stays_until_it_has_a_successor(name):
     assert superseded_on_the_nodes(site, name) == 0
 
 
-def restored_and_read(lossless: bool) -> Works:
+def restored_and_read(lossless: bool, holds: bool = False) -> Works:
     site = Works(4)
     site.head("reco", intermediate=True)
     site.settle()
     floor = first_id(site.engine.context.epoch + 1)
-    site.catalog.apply(r.RestoredFromBackup(site.now, floor, True, lossless))
+    site.catalog.apply(r.RestoredFromBackup(site.now, floor, True, lossless, [], holds))
     site.restart()
     site.step("skim", "reco")
-    site.settle()
+    site.wait(1_000)
     return site
 
 
@@ -45,11 +45,12 @@ def alarms(site: Works) -> list[str]:
     return [alarm.kind for alarm in site.status().alarm_details if alarm.subject == "reco"]
 
 
-def test_intermediates_from_before_a_restore_stay_until_their_owner_has_spoken():
-    site = restored_and_read(lossless=False)
-    assert (len(site.kept("reco")), alarms(site)) == (4, ["outputs_spared"])
-    site.command(c.ChangeCampaign(campaign="reco", verb="resume"))
-    site.wait(100)
+@pytest.mark.parametrize("holds", [True, False], ids=["now", "in a log of format 4"])
+def test_intermediates_from_before_a_restore_stay_until_their_owner_has_spoken(holds):
+    site = restored_and_read(lossless=False, holds=holds)
+    assert (len(site.kept("reco")), alarms(site)) == (4, ["restore_unaccepted"])
+    site.command(c.AcceptRestore(campaign="reco"))
+    site.wait(1_000)
     assert (len(site.kept("reco")), alarms(site)) == (0, [])
 
 

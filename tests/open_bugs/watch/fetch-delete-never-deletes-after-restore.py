@@ -33,7 +33,7 @@ def scene(cluster, trigger):
     cluster.run("restore", "backup", "--yes")
     cluster.write("go", "")
     cluster.run("up")
-    cluster.run("resume", "reco")
+    cluster.run("accept", "reco", "--yes")
     cluster.run("wait", "reco", "--timeout", "90s")
     settled = rig.until(lambda: states().count("delivered") == 4 * trigger, 60, 1)
     rig.need(settled, "the nodes have been searched")

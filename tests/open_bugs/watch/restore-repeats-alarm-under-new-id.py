@@ -26,6 +26,7 @@ def scene(cluster, trigger):
     cluster.data("c1").rename(cluster.folder / "lost")
     say(cluster.run("restore", "backup.tar", "--yes"))
     cluster.run("up")
+    cluster.run("accept", "--all", "--yes")
     rig.until(lambda: len(hook.notices) > 1, 45)
     print(*[(n["id"], n["maybe_repeat"], n["text"][:50]) for n in hook.notices], sep="\n")
     raised = [

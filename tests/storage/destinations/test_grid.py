@@ -324,7 +324,7 @@ def test_a_campaign_is_delivered_redone_collected_and_restored(tmp_path, grid):
         local.start()
         local.wait_ready()
         shell("wait", "copy", status=3)
-        shell("resume", "copy")
+        shell("accept", "copy", "--yes")
         shell("wait", "copy", status=7)
         row = client.campaign("copy")
         assert (row.delivered, row.outputs_lost) == (len(raw) - 1, 1)

@@ -15,8 +15,6 @@ def has_run_out(campaign: Campaign) -> bool:
 
 
 def remaining(campaign: Campaign, now: float) -> Block | None:
-    if forgotten := forgotten_redo(campaign):
-        return forgotten
     if not campaign.ended:
         return None
     if pending := half_redone(campaign, now):
@@ -25,12 +23,16 @@ def remaining(campaign: Campaign, now: float) -> Block | None:
     return from_alarm(kinds.DOUBTFUL, alarm) if alarm else None
 
 
-def forgotten_redo(campaign: Campaign) -> Block | None:
-    """The hold begins once the manifests have been read, since `resume` has to follow that."""
-    alarm = account.redo_forgotten(campaign)
-    if not alarm or any(it.manifests_unread for it in campaign.family):
+def restore_hold(campaign: Campaign) -> Block | None:
+    """With a forgotten redo, acceptance has to wait for the manifests. So has the hold of a
+    campaign that has nothing to run.
+    """
+    if not (root := campaign.held_by_restore):
         return None
-    return from_alarm(kinds.REDO_FORGOTTEN, alarm)
+    is_early = root.facts.redo_forgotten and any(it.manifests_unread for it in campaign.family)
+    if is_early and has_run_out(campaign):
+        return None
+    return from_alarm(kinds.UNACCEPTED, account.unaccepted(root))
 
 
 def half_redone(campaign: Campaign, now: float) -> list[Block]:

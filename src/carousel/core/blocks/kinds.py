@@ -36,7 +36,7 @@ DELIVERY_FAILS = Kind("delivery", "{left}", [_CURES])
 DELIVERY_LATE = Kind("delivery", "{left}", [_CURES], state="delivering")
 DELIVERY_REFUSED = Held("delivery", "{left}", [_CURES])
 DOUBTFUL = Held("owner", "{message}", [_CURES], alarm="outputs_doubtful")
-REDO_FORGOTTEN = Held("owner", "{message}", [_CURES], alarm="redo_unfinished")
+UNACCEPTED = Held("owner", "{message}", [_CURES], alarm="restore_unaccepted")
 REDO_PENDING = Kind("none", "{what} is being worked out", state="queued")
 HALF_REDONE = Held(
     "owner",

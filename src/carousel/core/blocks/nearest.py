@@ -126,7 +126,14 @@ _IGNORE_CLAIMS = (
     kinds.BEHIND_OTHERS,
     kinds.GRIDLOCK,
 )
-_FIRST: list[Finder] = [_by_trial, _by_ending, reads.by_barrier, _by_phase, attempts.by_retries]
+_FIRST: list[Finder] = [
+    lambda _, queue: endings.restore_hold(queue.campaign),
+    _by_trial,
+    _by_ending,
+    reads.by_barrier,
+    _by_phase,
+    attempts.by_retries,
+]
 _STARTS: list[Finder] = [
     attempts.by_hung,
     attempts.by_usual_list,

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from carousel.common.units import count, duration, size
-from carousel.core.campaigns import capacity, outdated, trials
+from carousel.core.campaigns import acceptance, capacity, outdated, trials
 from carousel.core.campaigns.intake import Intake
 from carousel.core.campaigns.redo import Redos
 from carousel.core.campaigns.revisions import revision_for
@@ -21,7 +21,7 @@ from carousel.core.catalog.trials import awaits_approval
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.delivery.collection import collect
 from carousel.core.outputs.delivery.manager import Deliveries
-from carousel.core.outputs.delivery.redirect import accept_outputs, change_destination
+from carousel.core.outputs.delivery.redirect import change_destination
 from carousel.core.outputs.room import review_drain
 from carousel.core.steps.removals import foresee
 from carousel.errors import BadInput, Conflict, NotFound
@@ -151,6 +151,9 @@ class Controls:
                 return self._change_tasks(self._live(command.campaign), command.verb, tasks)
             case c.Approve():
                 return self._approve(self._live(command.campaign), command.anyway)
+            case c.AcceptRestore():
+                campaign = self._catalog.campaign(command.campaign)
+                return _Change(*acceptance.accept(self._context.now, self._catalog, campaign))
             case c.Amend():
                 return self._amend(command)
             case c.Collect():
@@ -214,12 +217,6 @@ class Controls:
 
     def _change_campaign(self, campaign: Campaign, verb: str) -> _Change:
         now, facts, name = self._context.now, campaign.facts, campaign.name
-        accepts = verb == "resume" and (
-            facts.redo_forgotten or (facts.spared_floor and campaign.spec.intermediate)
-        )
-        stand, accepted = accept_outputs(now, campaign) if accepts else ("", [])
-        if accepted and facts.phase == Phase.CANCELLED:
-            return _Change(stand, accepted)
         if verb != "cancel":
             self._live(name)
 
@@ -238,7 +235,7 @@ class Controls:
                 return _Change(f"{name} is paused, and keeps its claims", records)
             records += move(Phase.QUEUED, facts.phase == Phase.SUSPENDED)
             records += [r.CampaignReleased(now, campaign.id)] if facts.on_hold else []
-            return _Change(f"{name} may run" + f"; {stand}" * bool(accepted), records + accepted)
+            return _Change(acceptance.resumed(campaign, changes=bool(records)), records)
         phase = Phase.SUSPENDED if verb == "suspend" else Phase.CANCELLED
         claims_outputs = verb == "cancel" and campaign.step and campaign.follows().any()
         if facts.phase != phase and campaign.ended and not claims_outputs:

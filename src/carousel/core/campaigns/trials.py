@@ -15,7 +15,7 @@ from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.delivery.redirect import change_destination
 from carousel.core.recall.campaign_admission import has_claims
 from carousel.errors import Conflict
-from carousel.protocol.commands import DestinationChange, Redo
+from carousel.protocol.commands import TRIAL_RERUN, DestinationChange, Redo
 
 
 def check_approval(head: Campaign, *, anyway: bool) -> None:
@@ -83,5 +83,5 @@ def _failed_tasks(member: Campaign) -> NDArray[np.int32]:
 
 def _free_name(context: Context, redos: Redos, root: Campaign) -> str:
     taken = {it.name for it in redos.unfinished()} | {it.name for it in root.facts.redone_as}
-    names = (f"{root.name[:48]}.trial-{n}" for n in count(2))
+    names = (f"{root.name[:48]}{TRIAL_RERUN}{n}" for n in count(2))
     return next(it for it in names if it not in taken and it not in context.catalog.campaign_ids)

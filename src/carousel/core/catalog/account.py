@@ -136,24 +136,17 @@ def without_output(root: Campaign) -> int:
 
 
 def redo_forgotten(campaign: Campaign) -> Alarm | None:
-    """Why its outputs are neither listed nor delivered, if that is so."""
-    if not (root := forgotten_redo(campaign)):
-        return None
-    message = (
-        f"a restore has forgotten a redo that may have superseded outputs of {root.name}. They are "
-        "held back, with all that is made from them. `resume` calls them good, so first give each "
-        "forgotten redo again"
-    )
-    return Alarm("redo_unfinished", root.name, message, (f"carousel resume {root.name}",))
+    """Why its outputs are not listed, if that is so."""
+    root = forgotten_redo(campaign)
+    return unaccepted(root) if root else None
 
 
-def outputs_spared(name: str) -> Alarm:
-    message = (
-        f"a restore may have forgotten a step of {name}, or a decision to keep its intermediate "
-        "outputs, so those from before it stay. Give any such again; `resume` then lets them go"
-    )
-    ways_out = f"carousel amend {name} --no-intermediate", f"carousel resume {name}"
-    return Alarm("outputs_spared", name, message, ways_out)
+def unaccepted(root: Campaign) -> Alarm:
+    message = f"a restore has forgotten the latest decisions, so {root.name} and its steps are held"
+    if root.facts.redo_forgotten:
+        message += ". It has also forgotten a redo that may have superseded outputs"
+    message += ". Give each command since the backup again, in its first order, and then accept"
+    return Alarm("restore_unaccepted", root.name, message, (f"carousel accept {root.name}",))
 
 
 def _withdrawn_bytes(campaign: Campaign, void: Ints, standing_bytes: int) -> int:

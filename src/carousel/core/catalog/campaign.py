@@ -128,8 +128,7 @@ class Facts(msgspec.Struct, weakref=True):
     pieces: dict[str, int] = {}
     searched: tuple[int, int] | None = None  # as in the latest Searched
     yielded: Yielded | None = None  # the latest, until it has all its claims back
-    # Of a root, from a restore until OutputsAccepted: intermediate outputs of lower attempts stay.
-    spared_floor: int = 0
+    spared_floor: int = 0  # as `restored`, if it is intermediate. Only restores of format 4 set it
     collects_stopped: int = 0  # listed outputs whose removal was called off, in all
     collects_unreplaced: bool = False  # as in the latest CollectGiven
     holds: dict[int, Hold] = {}  # of a root: those of its family, by id
@@ -140,6 +139,7 @@ class Facts(msgspec.Struct, weakref=True):
     on_trial: bool = False  # of a head with `first` tasks, until it is approved or cancelled
     # Rows below this replace no output that was delivered: they were added in a trial, if at all.
     replacing_from: int = 0
+    restored: bool = False  # of a root: from a restore that lost entries, until OutputsAccepted
 
 
 class Campaign:
@@ -322,7 +322,28 @@ class Campaign:
     @property
     def may_run(self) -> bool:
         facts = self.facts
-        return self.active and facts.settled and not (facts.paused or facts.on_hold)
+        is_stopped = facts.paused or facts.on_hold or self.held_by_restore
+        return self.active and facts.settled and not is_stopped
+
+    @property
+    def awaits_acceptance(self) -> bool:
+        """Of a root: whether a restore may have forgotten decisions about it."""
+        facts = self.facts
+        is_spared = facts.spared_floor > 0 and self.spec.intermediate
+        return facts.restored or facts.redo_forgotten or is_spared
+
+    @property
+    def held_by_restore(self) -> "Campaign | None":
+        """The first root that awaits acceptance, of its own and those that it stems from.
+
+        While there is one, nothing of it is run or delivered, and no standing order removes an
+        output of it.
+        """
+        if step := self.step:
+            supplier = step.supplier
+            if above := step.parent.held_by_restore or (supplier and supplier.held_by_restore):
+                return above
+        return self.root if self.root.awaits_acceptance else None
 
     @property
     def unfinished(self) -> int:

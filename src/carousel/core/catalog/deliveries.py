@@ -23,20 +23,47 @@ def change_destination(campaign: Campaign, new: Destination | None) -> None:
 
 
 def doubt(campaign: Campaign, restore: r.RestoredFromBackup) -> None:
-    """Note that the restore may have lost deliveries, and decisions to keep outputs."""
+    """Note that the restore may have lost deliveries and decisions."""
     if not restore.at:  # it is from a release that had no manifests, and spared nothing
         return
     campaign.facts.manifests_read = []
-    if campaign.root.spec.intermediate and not campaign.destination:
+    if restore.holds:
+        campaign.root.facts.restored |= _goes_on_unasked(campaign)
+    elif campaign.root.spec.intermediate and not campaign.destination:
         only_here = campaign.flags & np.uint16(TaskFlag.DELIVERED | TaskFlag.DROPPED) == 0
         if (only_here & (campaign.state >= r.TaskState.COMMITTED)).any():
             campaign.root.facts.spared_floor = restore.floor
 
 
+def _goes_on_unasked(campaign: Campaign) -> bool:
+    """Say whether a task of it may yet run, or an output be delivered or removed."""
+    facts = campaign.facts
+    if campaign.is_download:  # it has no command and no output, and its caller is waiting
+        return False
+    if not campaign.ended or facts.half_redone:
+        return True
+    there = campaign.destination
+    if there and facts.delivered < facts.counts[r.TaskState.COMMITTED]:
+        return True
+    removes = campaign.root.spec.intermediate or (there and there.drop)
+    if not (removes or facts.collects or campaign.redone_total):
+        return False
+
+    def has(flag: TaskFlag) -> Any:
+        return campaign.flags & np.uint16(flag) > 0
+
+    pending = has(TaskFlag.DOOMED) & ~has(TaskFlag.COLLECTED)
+    if there:
+        pending |= (campaign.state == r.TaskState.COMMITTED) & ~has(TaskFlag.DELIVERED)
+    if removes:
+        pending |= (campaign.state >= r.TaskState.COMMITTED) & ~has(TaskFlag.DROPPED)
+    return bool(pending.any())
+
+
 def _outputs_accepted(root: Campaign, record: r.OutputsAccepted) -> None:
     forgot = " that forgot a redo" * root.facts.redo_forgotten
-    root.facts.redo_forgotten, root.facts.spared_floor = False, 0
-    history.decided(root, record, f"outputs accepted after a restore{forgot}")
+    root.facts.restored, root.facts.redo_forgotten, root.facts.spared_floor = False, False, 0
+    history.decided(root, record, f"accepted after a restore{forgot}")
 
 
 def _flagged(campaign: Campaign, record: r.OutputsFlagged) -> None:

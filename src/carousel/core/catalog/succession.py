@@ -114,8 +114,8 @@ def forgotten_redo(campaign: Campaign) -> Campaign | None:
 
 
 def unvouched(campaign: Campaign) -> bool:
-    """Tell whether a restore has left it unknown what of its outputs the destination has."""
-    return campaign.manifests_unread or forgotten_redo(campaign) is not None
+    """Tell whether a restore has left it unknown what the destination has, or is to have."""
+    return campaign.manifests_unread or campaign.held_by_restore is not None
 
 
 def states(member: Campaign) -> NDArray[np.uint8]:

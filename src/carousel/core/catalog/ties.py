@@ -1,5 +1,7 @@
 """Says how the campaigns of a production are tied to each other."""
 
+from collections.abc import Iterator
+
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 
@@ -7,6 +9,14 @@ from carousel.core.catalog.state import Catalog
 def head_of(campaign: Campaign) -> Campaign:
     """The root of the campaign whose files on tape this one's outputs stem from."""
     return head_of(campaign.step.parent) if campaign.step else campaign.root
+
+
+def with_all_made_from(campaign: Campaign) -> Iterator[Campaign]:
+    """Yield its family, and each campaign that reads their outputs at any remove, parents first."""
+    root = campaign.root
+    yield from root.family
+    for step in filter(None, (*root.readers, root.supplies)):
+        yield from with_all_made_from(step)
 
 
 def raw_steps_from(campaign: Campaign) -> list[Campaign]:

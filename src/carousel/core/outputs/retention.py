@@ -51,6 +51,8 @@ def may_go_unasked(
     """Tell which of these outputs a standing order may remove. They have `arrived` if they are
     about to be recorded as delivered. `passed` is as for `claimed`.
     """
+    if member.held_by_restore:  # it may have forgotten that the order was taken back
+        return np.zeros(len(rows), np.bool_)
     delivered = flagged(member, rows, TaskFlag.DELIVERED) | arrived
     valid = member.state[rows] == TaskState.COMMITTED
     last = ~valid
@@ -59,9 +61,7 @@ def may_go_unasked(
     elif last.any():  # the same, but with no pass over a campaign that may be large
         versions = member.root.versions
         last &= versions.states(versions.keys(member, rows)) != TaskState.COMMITTED
-    # A restore may have forgotten that the order was taken back, or that another step came.
-    doubted = member.attempt[rows] < member.root.facts.spared_floor
-    kept = (~delivered & doubted) | (valid & has_lost_its_destination(member, rows))
+    kept = valid & has_lost_its_destination(member, rows)
     return np.asarray(_retained(member, rows, delivered, last, passed).free & ~kept)
 
 

@@ -208,6 +208,7 @@ class TaskQueue(Backlog):
             not self.slots
             or facts.paused
             or facts.on_hold
+            or self.campaign.held_by_restore
             or (self.parent_is_sick and not self.runs)
         ):
             return True

@@ -21,7 +21,7 @@ MAX_NAMED = 3
 _OF_NODES = ("storage_awaited", "storage_away", "node_out_of_reach")
 SAYS_WHY_IT_STALLS = (
     "campaign_failing", "tasks_overdue", "tasks_outlast_workers", "tasks_restarting",
-    "outputs_cramped", "campaign_too_large",
+    "outputs_cramped", "campaign_too_large", "restore_unaccepted",
 )  # fmt: skip
 
 
@@ -73,10 +73,8 @@ def _of_catalog(campaign: Campaign, now: float) -> Iterator[Alarm]:
     yield from (block.alarm() for block in halves if block.needs_person)
     if alarm := doubts.alarm(campaign):
         yield alarm
-    if campaign.facts.spared_floor and campaign.spec.intermediate:
-        yield account.outputs_spared(campaign.name)
-    if (alarm := account.redo_forgotten(campaign)) and alarm.subject == campaign.name:
-        yield alarm
+    if campaign.awaits_acceptance:
+        yield account.unaccepted(campaign)
 
 
 def _of_nodes(look: Look, status: Status) -> Iterator[Alarm]:

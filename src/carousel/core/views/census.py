@@ -7,7 +7,7 @@ Nothing here affects a decision.
 
 import heapq
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from itertools import compress, islice
 from typing import Any
 
@@ -16,7 +16,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
-from carousel.core.catalog.succession import forgotten_redo
+from carousel.core.catalog.ties import with_all_made_from
 from carousel.core.outputs.deletion import scope
 from carousel.protocol import patterns
 from carousel.protocol.status import ENDED, CampaignQuery, CampaignState, CampaignStatus
@@ -65,7 +65,7 @@ class Census:
         self._states += [None] * (len(campaigns) - len(self._states))
         for number in list(islice(self._due, most)):
             del self._due[number]
-            for campaign in _with_followers(campaigns[number]):
+            for campaign in with_all_made_from(campaigns[number]):
                 self._set(campaign, self._glance(campaign))
         return bool(self._due)
 
@@ -137,8 +137,10 @@ class Census:
 
     def _unfinished_state(self, campaign: Campaign) -> CampaignState | None:
         facts = campaign.facts
+        if campaign.held_by_restore:
+            return "held"
         if campaign.ended:
-            if facts.half_redone or forgotten_redo(campaign) or doubts.alarm(campaign):
+            if facts.half_redone or doubts.alarm(campaign):
                 return "held"
             if self._is_delivering(campaign):
                 return "delivering"
@@ -149,14 +151,6 @@ class Census:
         ):
             return state
         return "held" if campaign.unfinished else "idle"
-
-
-def _with_followers(campaign: Campaign) -> Iterator[Campaign]:
-    """Yield it, and each campaign whose state may follow from its own."""
-    root = campaign.root
-    yield from root.family
-    for step in filter(None, (*root.readers, root.supplies)):
-        yield from _with_followers(step)
 
 
 def _key(catalog: Catalog, sort: str) -> Callable[[int], Any] | None:

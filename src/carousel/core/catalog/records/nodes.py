@@ -108,6 +108,7 @@ class RestoredFromBackup(Record):
     keeps_shares: bool = False  # these two as in the log's entry
     lossless: bool = False
     redone: list[int] = []  # campaigns whose outputs a redo may have superseded since the backup
+    holds: bool = False  # as in the log's entry
 
 
 class LevelRaised(Record):

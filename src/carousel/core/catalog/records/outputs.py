@@ -181,7 +181,7 @@ class OutputsDeleted(Record):
 
 
 class OutputsAccepted(Record):
-    """The owner's word that a family's outputs stand, whatever redos a restore has forgotten."""
+    """The owner's word that a family may go on as it is, whatever a restore has forgotten."""
 
     campaign: int  # its root
 

@@ -25,6 +25,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag
 from carousel.core.catalog.succession import unvouched
+from carousel.core.catalog.ties import with_all_made_from
 from carousel.core.context import Context, Heard
 from carousel.core.outputs.delivery import replacement
 from carousel.core.outputs.delivery.holds import Holds
@@ -184,7 +185,7 @@ class Deliveries:
         elif isinstance(record, r.DestinationChanged | r.FolderReplaced):
             self._open(campaigns[record.campaign])
         elif isinstance(record, r.OutputsAccepted | r.ManifestsRead | r.RedoForgotten | r.Approved):
-            for member in _with_all_made_from(campaigns[record.campaign]):
+            for member in with_all_made_from(campaigns[record.campaign]):
                 if member.id in delivery_queues:
                     delivery_queues[member.id].review_hold()
                     self._mark_dirty(delivery_queues[member.id].writer)
@@ -433,9 +434,3 @@ class Deliveries:
             return shared
         outage = retractor.outage or shared
         return outage if outage and retractor.left() else ""
-
-
-def _with_all_made_from(root: Campaign) -> Iterator[Campaign]:
-    yield from root.family
-    for step in filter(None, (*root.readers, root.supplies)):
-        yield from _with_all_made_from(step)

@@ -1,5 +1,7 @@
 """What an owner's decisions about a destination come to, and the words for them."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from msgspec.structs import asdict, replace
 from numpy.typing import NDArray
@@ -189,13 +191,14 @@ def _taken_back(now: float, member: Campaign, tasks: Tasks) -> list[r.Record]:
     return [r.DeliveriesUndone(*which), r.OutputsFlagged(*which, ONCE_DELIVERED)]
 
 
-def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
-    """Tombstones say which files are gone. Only outputs in no manifest are looked for again, since
+def accept_outputs(
+    now: float, root: Campaign, beside: Sequence[Campaign]
+) -> tuple[str, list[r.Record]]:
+    """Call good the outputs of a family whose redo a restore has forgotten, `beside` others'.
+
+    Tombstones say which files are gone. Only outputs in no manifest are looked for again, since
     a forgotten redo of a release before 0.4.0 may have replaced their files.
     """
-    going = f"intermediate outputs of {root.name} from before the restore go once they are read"
-    if not root.facts.redo_forgotten:
-        return going, [r.OutputsAccepted(now, root.id)]
     if unread := next((it for it in root.family if it.manifests_unread), None):
         raise Conflict(
             f"the manifests of {unread.name} at its destination have yet to be read since the "
@@ -217,11 +220,11 @@ def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
             records.append(r.DeliveriesUndone(now, member.id, r.pack(kept)))
             if not member.destination:
                 records.append(r.OutputsFlagged(now, member.id, r.pack(kept), r.TaskFlag.KEPT))
-    words = f"the outputs of {root.name} count as good, whatever redos the restore has forgotten"
-    if sought and (first := forgotten_redo(root)) and first is not root:
+    words = f"the outputs that {root.name} has now count as good, though a redo was forgotten"
+    if sought and (first := forgotten_redo(root)) and first not in beside:
         raise Conflict(
             f"the dropped outputs of {root.name} cannot be looked for while {first.name} is held: "
-            f"first `carousel resume {first.name}`"
+            f"its owner must first give `carousel accept {first.name}`"
         )
     if sought:
         words += (
@@ -233,8 +236,7 @@ def accept_outputs(now: float, root: Campaign) -> tuple[str, list[r.Record]]:
             f"; {count(dropped, 'output')} went to an earlier destination, where they are not "
             "looked for"
         )
-    words += f"; {going}" * bool(root.facts.spared_floor and root.spec.intermediate)
-    return words, [*records, r.OutputsAccepted(now, root.id)]
+    return words, records
 
 
 def _settled(member: Campaign) -> NDArray[np.uint16]:
