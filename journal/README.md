@@ -44,6 +44,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [consensus](consensus.md) | etcd for the log, and little else |
 | [start-gate](start-gate.md) | why etcd is never restarted on its old disk; witnesses |
 | [restores-and-rosters](restores-and-rosters.md) | a change of witnesses is handed over; one rule for a single coordinator; what a restore keeps |
+| [acceptance-after-a-restore](acceptance-after-a-restore.md) | Why a restore holds every campaign, and why `resume` does not end that |
 | [link](link.md) | how nodes leave a silent leader. **Replaced**, for workers, by [herds](herds.md) |
 | [presence](presence.md) | judging a peer by its work, and carrying on without it |
 | [slow-nodes](slow-nodes.md) | telling a slow node from a busy one; a slow leader; a follower that callers cannot reach |
@@ -207,6 +208,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [resuming-cut-calls](resuming-cut-calls.md) | The tracer finishes a system call that it has cut short |
 | [review-of-later-test-changes](review-of-later-test-changes.md) | Review of the tests changed between d1300c77 and 447dbe4b |
 | [review-of-loosened-tests](review-of-loosened-tests.md) | Which tests and promises are looser than in 0.3.0 and 0.4.0 |
+| [three-racing-tests](three-racing-tests.md) | Three tests that failed now and then, and why the product was right each time |
 | [sick-requests-and-healthy-ones](sick-requests-and-healthy-ones.md) | Why sick requests can stop some healthy ones |
 | [stalls-on-starved-cores](stalls-on-starved-cores.md) | The slow `status` and `submit`, and the other times that were missed |
 | [steps-behind](steps-behind.md) | A parent waits for its step's claims |

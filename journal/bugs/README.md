@@ -1157,3 +1157,9 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [usual-list-learns-from-cut-inputs](usual-list-learns-from-cut-inputs.md) | The usual list was learned from cut inputs |
 | [stage-outlives-its-entry](stage-outlives-its-entry.md) | The site's disk: a stage took effect after its file had left the list |
 | [second-testers-of-trials-and-keep-for](second-testers-of-trials-and-keep-for.md) | What new testers found in trials, Rucio, `map` and `keep_for` |
+| [restore-steps-delete-kept-outputs](restore-steps-delete-kept-outputs.md) | The manual's steps after a restore deleted kept outputs |
+| [explained-cure-deletes-kept-outputs](explained-cure-deletes-kept-outputs.md) | The printed cure of `outputs_spared` deleted kept outputs |
+| [restore-steps-redo-with-the-bad-release](restore-steps-redo-with-the-bad-release.md) | After a restore, the redo ran the bad release |
+| [explained-cure-accepts-withdrawn-outputs](explained-cure-accepts-withdrawn-outputs.md) | The printed cure of `redo_unfinished` called withdrawn outputs good |
+| [restore-delivers-what-was-stopped](restore-delivers-what-was-stopped.md) | A restored cluster at once delivered what had been stopped |
+| [restore-approves-the-old-command](restore-approves-the-old-command.md) | A restore did not name a trial's lost `amend` |

@@ -412,13 +412,11 @@ class Scheduler(Observed):
                 self._phase_changed(record)
             case r.TasksChanged():
                 self._tasks_changed(record)
-            case r.Paused() | r.Amended():
-                self._amended(record)
+            case r.Paused() | r.Amended() | r.OutputsAccepted() | r.RedoForgotten():
+                self._steered(record)
             case r.CampaignHeld() | r.CampaignReleased():
                 self.queues.upset(queue := self.queues.all[record.campaign])
                 self._relist([queue])
-            case r.OutputsAccepted() | r.RedoForgotten():
-                self._restore_hold_changed(record)
             case r.TasksFormed() | r.TasksRepeated() | r.Growing():
                 self._step_grew(record)
             case r.Reconfigured():
@@ -558,7 +556,11 @@ class Scheduler(Observed):
         elif not self.buffer.servable[queue.campaign.tasks.inputs_of(tasks)].all():
             self._changed(queue)
 
-    def _restore_hold_changed(self, record: r.OutputsAccepted | r.RedoForgotten) -> None:
+    def _steered(self, record: r.Paused | r.Amended | r.OutputsAccepted | r.RedoForgotten) -> None:
+        if isinstance(record, r.Paused | r.Amended):
+            self._amended(record)
+            return
+        # To the scheduler, a restore's hold is a pause of all that stems from the campaign.
         for member in with_all_made_from(self.queues.all[record.campaign].campaign):
             self._amended(r.Paused(record.at, member.id, not member.may_run))
 
