@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from carousel.protocol.commands import MAY_FAIL
 from carousel.worker.command import CommandRunner
 from carousel.worker.job import Job
 from carousel.worker.outcomes import NoResult
@@ -42,17 +43,24 @@ class Bench:
         inputs = inputs or [self.storage.stage(self.content)]
         job = Job(attempt(number, *inputs, name=name), payload(*command, **fields))
         job.attempt.number = tries
-        (output := await self.runner.run(job, self.storage)).discard()
-        self.handled, self.is_sample, self.log_tail = output.handled
+        (await self.runner.run(job, self.storage)).discard()
         return self.storage.outputs[number]
 
-    async def failures_of(self, *command, **options):
-        """Return what the leader is told of a result's failed processes, or None with no result."""
+    async def lacks(self, *command, **options):
+        """Return the entries that a failure asks to be added to `may_fail`, or none at a result."""
         try:
             await self.run(*command, **options)
-        except NoResult:
-            return None
-        return self.handled
+        except NoResult as why:
+            given = options.get("may_fail", MAY_FAIL)
+            return [entry for entry in line_to_add(why)["may_fail"] if entry not in given]
+        return []
+
+    async def run_excused(self, *command, **options):
+        """Run it, if need be again with the line that its failure prints."""
+        try:
+            return await self.run(*command, **options)
+        except NoResult as why:
+            return await self.run(*command, **options | line_to_add(why))
 
     async def fail(self, *command, **options):
         with pytest.raises(NoResult) as raised:

@@ -6,7 +6,6 @@ import shutil
 
 import pytest
 
-from carousel.core.catalog.usual import Usual
 from carousel.protocol.shell import SCRIPT
 from carousel.worker import resuming
 from carousel.worker.outcomes import NoResult
@@ -63,18 +62,18 @@ async def test_a_stage_that_head_ends_before_its_first_file_fails(bench, lines):
         pytest.param("tcsh -fc 'zcat < $CAROUSEL_INPUT & wait'", marks=needs_tcsh),
     ],
 )
-async def test_a_failure_after_which_a_script_goes_on_is_unusual(bench, lines):
+async def test_a_failure_after_which_a_script_goes_on_fails_the_attempt(bench, lines):
     command = SCRIPT, f"which absent || :; {lines}\necho", ">", "x"
     bench.content = gzip.compress(b"data")
-    usual = Usual(await bench.failures_of(*command))
+    assert await bench.run(*command, may_fail=(harmless := await bench.lacks(*command)))
     bench.content = bench.content[:-9]
-    assert "gzip:1" in usual.excess(await bench.failures_of(*command))
+    assert "gzip:1x1" in await bench.lacks(*command, may_fail=harmless)
 
 
 async def test_a_builtin_that_fails_with_no_dash_e_is_not_seen(bench):
     """The manual states this limit. The last test here has a sound line that looks the same."""
     lines = "echo 'f() { set +'e'; }; g() { false; :; }' > s; source ./s; f; g"
-    assert await commits(bench, lines) and not bench.handled
+    assert await commits(bench, lines)
 
 
 async def assert_skips(bench, lines, **fields):
@@ -175,7 +174,7 @@ async def test_it_runs_what_only_looks_like_that(bench, old_env, lines):
 async def test_an_old_bash_goes_on_in_a_sourced_file(bench, old_env, tmp_path):
     """The manual states this limit: no process fails."""
     (tmp_path / "s").write_text(f"{LOOP}\necho")
-    assert await commits(bench, f"source {tmp_path}/s", env=old_env) and not bench.handled
+    assert await commits(bench, f"source {tmp_path}/s", env=old_env)
 
 
 @pytest.mark.parametrize(

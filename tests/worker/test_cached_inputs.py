@@ -11,7 +11,6 @@ from msgspec.structs import replace
 from carousel.protocol.shell import FUNCTION
 from carousel.protocol.worker import Input
 from carousel.worker import in_place, staging
-from carousel.worker.function import SAMPLE_TASKS
 from carousel.worker.inherited_state import InheritedState
 from carousel.worker.orders import Source
 from tests.support.batch_systems import installed
@@ -149,8 +148,6 @@ async def test_a_function_that_stays_up_gets_each_tasks_mount(bench, hot, tmp_pa
         keys["env"]["APPTAINER_BIND"] = f"{sys.base_prefix},/lib,{tmp_path}/work.py"
         keys["env"]["APPTAINER_NO_MOUNT"] = "tmp,cwd"
         keys["container"] = installed("apptainer") and make_image(tmp_path / "image", "")
-    for _ in range(SAMPLE_TASKS):  # the process may end after each of these
-        await bench.run(FUNCTION, "work:run", inputs=[hot], **keys)
     said = {(await bench.run(FUNCTION, "work:run", inputs=[hot], **keys))["x"] for _ in range(3)}
     assert len(said) == 1 and said.pop().startswith(DARK + b" ro ")
 

@@ -73,4 +73,4 @@ async def test_java_may_catch_faults_but_not_die_of_one(bench, build):
 
 @pytest.mark.skipif(not shutil.which("java"), reason="Java is not installed")
 async def test_real_java_commits(bench):
-    assert await bench.run(SCRIPT, "java -Xmx64m --version", ">", "x") and not bench.handled
+    assert await bench.run(SCRIPT, "java -Xmx64m --version", ">", "x")

@@ -16,6 +16,8 @@ from carousel.protocol import template
 from carousel.protocol.shell import FUNCTION
 from carousel.protocol.worker import Resources
 from carousel.worker import fullness, function_host
+from carousel.worker.outcomes import NoResult
+from tests.support.bench import line_to_add
 from tests.support.payloads import alive
 from tests.support.sites import until
 
@@ -234,25 +236,26 @@ def test_a_sent_modules_exit_work_is_seen_though_its_home_has_another_path(monke
 
 
 @pytest.mark.parametrize("call", [True], indirect=True)
-async def test_each_call_reports_its_own_failed_processes(bench, call):
-    told, pids = [], set()
-    for code in ("", "subprocess.run('false')", ""):
-        pids.add((await call(code))["pid"])
-        told.append((bench.handled, bench.is_sample))
-    assert told == [({}, True), ({"false:1": 1}, False), ({}, False)] and len(pids) == 1
+async def test_a_count_in_may_fail_is_for_each_call(call):
+    codes = "", "subprocess.run('false')", "subprocess.run('false')"
+    assert len({(await call(code, may_fail=["false:1x1"]))["pid"] for code in codes}) == 1
 
 
 @pytest.mark.parametrize("call", [True], indirect=True)
-async def test_imports_with_a_failed_process_are_repeated_for_further_samples(
-    bench, call, tmp_path
-):
+async def test_a_process_whose_import_has_failed_serves_no_call(call, tmp_path):
     (tmp_path / "reco.py").write_text(f"{MODULE}subprocess.run('false')")
-    told = []
     for _ in range(6):
-        await call()
-        told.append((bench.handled, bench.is_sample))
-    first, later = ({"false:1": 1}, True), ({}, False)
-    assert told == [first, first, first, later, first, later]
+        with pytest.raises(NoResult, match="false failed with exit 1"):
+            await call()
+
+
+@pytest.mark.parametrize("call", [True], indirect=True)
+async def test_the_excuse_of_an_import_hides_no_failure_of_a_later_call(call, tmp_path):
+    (tmp_path / "reco.py").write_text(f"{MODULE}subprocess.run('false')")
+    assert len({(await call(may_fail=["false:1x1"]))["pid"] for _ in range(3)}) == 1
+    with pytest.raises(NoResult) as raised:
+        await call("subprocess.run('false')", may_fail=["false:1x1"])
+    assert line_to_add(raised.value) == {"may_fail": ["false:1x2"]}
 
 
 # It does what xarray and its back ends do as they load.

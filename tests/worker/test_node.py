@@ -58,19 +58,6 @@ async def test_attempts_wait_for_a_slot_and_results_for_a_verdict(site, tmp_path
         assert sorted(puppet.discarded) == [1, 2, 3]
 
 
-async def test_results_that_wait_for_the_usual_list_keep_no_other_from_being_offered(
-    site, monkeypatch
-):
-    monkeypatch.setattr("carousel.worker.offers.MAX_OFFERED_BYTES", 1)
-    async with working(site, 1, 2) as (leader, puppet, *_):
-        await until(lambda: told(leader, "started") == [1, 2])
-        puppet.finish(1, 2)
-        await until(lambda: told(leader, "results"))
-        leader.broadcast(Verdicts(waiting=[told(leader, "results")[0].attempt]))
-        await until(lambda: len(told(leader, "results")) == 2)
-        assert not puppet.discarded
-
-
 async def test_a_poll_is_answered_although_there_is_no_news(site):
     async with working(site, 1) as (leader, *_):
         await until(lambda: told(leader, "started"))

@@ -4,11 +4,13 @@ import lzma
 import shutil
 import sys
 
+import msgspec
 import pytest
 
-from carousel.core.catalog.usual import Usual
+from carousel.protocol import excuses
+from carousel.protocol.commands import MAY_FAIL, Excuses
 from carousel.protocol.shell import SCRIPT
-from carousel.worker import tracer
+from tests.support.bench import line_to_add
 
 pytestmark = pytest.mark.usefixtures("no_notice")
 
@@ -37,7 +39,7 @@ FAULTS = {
 
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("form", FORMS)
-async def test_a_result_after_a_fault_is_unusual_or_there_is_none(bench, tmp_path, form, fault):
+async def test_there_is_no_result_after_a_fault(bench, tmp_path, form, fault):
     (tmp_path / "in.xz").write_bytes(lzma.compress(LINES))
     env = {"IN": f"{tmp_path}/in.xz", "PYTHON": sys.executable, "PATH": f"{tmp_path}:/usr/bin:/bin"}
     command = SCRIPT, f"which absent || :\n{form}\nmv o {{output}}"
@@ -47,36 +49,51 @@ async def test_a_result_after_a_fault_is_unusual_or_there_is_none(bench, tmp_pat
         (tmp_path / "reco").chmod(0o755)
 
     install("exec xz -dc $IN")
-    assert await bench.run(*command, env=env) == {"o": LINES}
-    usual = Usual(bench.handled)
+    fields = {"env": env, "may_fail": await bench.lacks(*command, env=env)}
+    assert await bench.run(*command, **fields) == {"o": LINES}
     install(FAULTS[fault][0])
-    failures = await bench.failures_of(*command, env=env, allow_empty_output=True)
+    await bench.fail(*command, **fields, allow_empty_output=True)
     assert FAULTS[fault][1] in (tmp_path / "errors").read_text()
-    assert failures is None or "xz:1" in usual.excess(failures)
 
 
-async def test_a_failure_that_is_usual_once_is_unusual_twice(bench):
-    usual = Usual(await bench.failures_of(SCRIPT, "cat absent || echo", ">", "x"))
-    lines = "cat absent || cat /proc/self/mem || echo"
-    assert usual.excess(await bench.failures_of(SCRIPT, lines, ">", "x")) == {"cat:1": 2}
-    assert "Input/output error" in bench.log_tail
+@pytest.mark.parametrize("line", ["cat absent || :", "cat absent | sort", "cat absent & wait"])
+async def test_a_failure_that_is_excused_once_is_not_excused_twice(bench, line):
+    once, twice = ((SCRIPT, f"{line}\n" * n + "echo", ">", "x") for n in (1, 2))
+    assert await bench.run(*once, may_fail=["cat:1x1"])
+    why = await bench.fail(*twice, may_fail=["cat:1x1"])
+    assert "No such file" in why.log_tail and line_to_add(why) == {"may_fail": ["cat:1x2"]}
+    assert await bench.run(*twice, may_fail=["cat:1x2"])
+    assert await bench.run(*twice, may_fail=["cat:1"])
 
 
 @pytest.mark.parametrize(
     "lines",
     ["ls", "yes | head", "grep x /dev/null || x=$(grep x /dev/null) || :", "sleep 9 & kill $!"],
 )
-async def test_a_script_with_no_failed_process_reports_none(bench, lines):
-    assert await bench.failures_of(SCRIPT, f"{lines}; echo; echo log >&2", ">", "x") == {}
-    assert bench.is_sample and not bench.log_tail
+async def test_a_script_with_no_failed_process_needs_no_line(bench, lines):
+    assert await bench.run(SCRIPT, f"{lines}; echo", ">", "x")
 
 
-async def test_an_untraced_script_reports_that_it_does_not_know(bench):
+async def test_an_untraced_script_is_judged_by_its_own_status(bench):
     assert await bench.run(SCRIPT, "cat absent || echo", ">", "x", trace_processes=False)
-    assert bench.handled is None
 
 
-async def test_failures_of_very_many_kinds_are_all_counted(bench):
+async def test_one_line_covers_failures_of_every_role_and_leaves_out_subshells(bench):
+    lines = "x=$(ls absent; exit) || x=$(ls absent; exit) || :; cat absent | sort; rm absent & wait"
+    command = "bash", "-c", f"{lines}; echo", ">", "x"
+    assert await bench.lacks(*command) == ["cat:1", "rm:1", "ls:2x2"]
+    assert await bench.run_excused(*command)
+
+
+async def test_one_line_covers_failures_of_very_many_kinds(bench):
     lines = "for n in {1..200}; do (exit $n) || sh -c 'exit $0' $n || :; done; echo"
-    failures = await bench.failures_of("bash", "-c", lines, ">", "x")
-    assert len(failures) == tracer.MOST_HANDLED + 1 and sum(failures.values()) == 400
+    entries = await bench.lacks("bash", "-c", lines, ">", "x")
+    assert sum(excuses.parse(entries).values()) == 400
+    assert msgspec.convert([*MAY_FAIL, *entries], Excuses)
+    assert await bench.run("bash", "-c", lines, ">", "x", may_fail=entries)
+
+
+async def test_a_caller_of_map_gets_the_line_as_an_argument(bench):
+    why = await bench.fail(SCRIPT, "cat absent || echo", ">", "x", may_fail=[])
+    told = excuses.as_argument(why.log_tail)
+    assert told.endswith('argument:\n  may_fail=["cat:1x1"]') and "amend" not in told

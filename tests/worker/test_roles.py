@@ -151,7 +151,7 @@ BROKEN = [
     "mkfifo f; head -n 1 f & g() { yes; }; { g > f || true; zcat $IN; exit; } > o & wait",
 ]
 
-# The status is handed to a program, which discards it. Only the usual list can stop these.
+# The status is handed to a program, which discards it.
 OWN_DECISION = [
     '"$PYTHON" -c "${CHECKS_FOR_ITSELF%assert*}"',
     "zcat $IN > o",
@@ -377,7 +377,7 @@ async def test_a_sound_script_commits(bench, env, shell, script):
 @pytest.mark.parametrize("shell", SHELLS)
 @pytest.mark.parametrize("script", OWN_DECISION)
 async def test_a_status_that_a_program_discards_is_counted(bench, env, shell, script):
-    assert await bench.run(*command_for(shell, script), env=env) and bench.handled["gzip:1"]
+    assert "gzip:1x1" in await bench.lacks(*command_for(shell, script), env=env)
 
 
 @pytest.mark.parametrize("script", SET_UPS)

@@ -49,7 +49,7 @@ MemoryGrowth = Annotated[float | None, _option("For a task that ran out of memor
 TimeGrowth = Annotated[float | None, _option("For a task that ran out of time.", "FACTOR")]
 KeepLogs = Annotated[bool | None, _option("Of tasks that succeed, in their outputs.")]
 TraceProcesses = Annotated[bool | None, _option("Turn it off for tracers and setuid programs.")]
-MayFail = Annotated[Text, _option("Harmless ends of stages and jobs; or `none`.", "NAME:N,NAME:N")]
+MayFail = Annotated[Text, _option("Harmless failed processes; or `none`.", "NAME:N,NAME:NxCOUNT")]
 Intermediate = Annotated[bool | None, _option("Remove outputs once their steps have read them.")]
 KeepFor = Annotated[
     commands.KeepFor | None, _option("For which tasks the files of requests are kept.")

@@ -261,7 +261,7 @@ def campaign(now: CampaignStatus, detail: CampaignDetail) -> str:
         ),
         f"Command   {command} (revision {now.revision})",
         *(
-            f"Usual     failures in every task of revision {number}: {excuses.listed(counts)}"
+            f"Passed    by an earlier release, in revision {number}: {excuses.listed(counts)}"
             for number, counts in detail.usual_failures.items()
             if counts
         ),

@@ -23,6 +23,7 @@ from carousel.client.waiting import has_hope
 from carousel.common.units import count
 from carousel.errors import BadInput, Forbidden, Incomplete, Unavailable
 from carousel.inputs.campaign import INPUT_KEYS
+from carousel.protocol import excuses
 from carousel.protocol.commands import ChangeCampaign
 from carousel.protocol.status import CampaignStatus
 
@@ -238,7 +239,8 @@ class Mapped:
 
     def _traceback(self) -> Iterator[str]:
         for it in [it for it in self._client.failures(self.name) if it.by == "cause"][:1]:
-            yield f"Task {it.task} failed on {it.host} with {it.cause}:\n{it.log_tail}"
+            tail = excuses.as_argument(it.log_tail)
+            yield f"Task {it.task} failed on {it.host} with {it.cause}:\n{tail}"
 
 
 def _note(status: CampaignStatus) -> str:

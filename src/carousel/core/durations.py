@@ -29,10 +29,6 @@ class Durations:
     least_run_s: float = 1  # stands in for the run time of a campaign whose tasks fail quickly
     first_retry_s: float = 1.5  # at least, from a failed attempt's start to the next one's
     probe_pause_s: float = 15  # a failing campaign's probes thin out to at least this
-    # While results wait for their revision's usual list.
-    usual_look_s: float = 1  # at least, between two looks at whether the wait is over
-    further_task_s: float = 3_600  # at most, from one sample until a further task starts
-    second_host_s: float = 3_600  # at most, until a second host starts one
 
     # For each thousand workers.
     crowd_return_s: float = 1  # more, for workers to come back when many have lost their links

@@ -8,7 +8,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from carousel.core.blocks.attempts import gets_more_files
 from carousel.core.blocks.holds import Holds
 from carousel.core.blocks.look import Observed
 from carousel.core.buffer.needs import needs_of
@@ -27,7 +26,6 @@ from carousel.core.peers.shares import MOVED_BY
 from carousel.core.recall.steering.report import SteeringReport
 from carousel.core.tasks import silence, stranded
 from carousel.core.tasks.attempts import TaskQueue
-from carousel.core.tasks.usual_failures import UsualFailures
 from carousel.core.tasks.voiding import void_forerunners
 from carousel.core.views.figures import Figures
 from carousel.core.views.usage import usage
@@ -56,12 +54,6 @@ class Scheduler(Observed):
         self.blame.watch_reads(self.steering.gets_no_reads)
         self.recall = SteeringReport(context, parts, self.steering, self.replanner, idle_bytes)
         self.holds = Holds(context, self)
-        self._usual_failures = UsualFailures(
-            context,
-            (self.queues, self.workforce, self.dispatcher),
-            lambda: self.awaits_workers,
-            lambda queue: self.visits.reading or gets_more_files(self, queue),
-        )
         self._round_at, self._round_from = math.inf, context.now
         self._wanted_round_s = 0.0
         self._round_left: Iterator[None] | None = None

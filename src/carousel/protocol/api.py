@@ -118,7 +118,7 @@ class CampaignDetail(View, kw_only=True):
     destination: Destination | None = None  # now; `spec` has the one that was submitted
     destination_urls: list[str] = []  # all that it and its redos have had, the latest last
     manifests: str = ""  # the folder of their manifests at each, under `.carousel-manifests`
-    # By revision, once it is known: how often each program may fail in a task that commits.
+    # By revision: the failed processes that an earlier release let pass. They excuse nothing now.
     usual_failures: dict[int, dict[str, int]] = {}
 
 

@@ -1,15 +1,21 @@
-"""The entries of a campaign's `may_fail`, such as "grep:1" or "ssh:KILL"."""
+"""The entries of a campaign's `may_fail`, such as "grep:1", "ssh:KILL" or "which:1x2".
+
+The last excuses that end twice in an attempt, and the others any number of times.
+"""
 
 import json
+import math
 import re
 import shlex
 from collections.abc import Iterable, Mapping, Sequence
 
 from carousel.errors import BadInput
 
-NAMED_AT_MOST = 10  # failures, in one message
 NAME_BYTES = 15  # Linux keeps no more of a process's name
-_ENTRY = re.compile(r"([^\0]{1,255}):(?:([1-9]\d{0,2})|(?:SIG)?([A-Z\d]+))", re.ASCII)
+_ENTRY = re.compile(
+    r"([^\0]{1,255}):(?:([1-9]\d{0,2})|(?:SIG)?([A-Z\d]+))(?:x([1-9]\d{0,11}))?", re.ASCII
+)
+_ADVICE = re.compile(r"with this line:\n  may_fail = (.*)\n.*\n  carousel amend .*\Z")
 # Workers run Linux, whichever system reads the campaign.
 _NAMES = (
     "HUP INT QUIT ILL TRAP ABRT BUS FPE KILL USR1 SEGV USR2 PIPE ALRM TERM STKFLT CHLD CONT STOP"
@@ -19,19 +25,22 @@ _SIGNALS = {name: number for number, name in enumerate(_NAMES.split(), start=1)}
 _SIGNALS |= {f"RT{number}": number for number in range(32, 65)}
 
 
-def parse(entries: Iterable[str]) -> set[tuple[str, int]]:
-    """Give each entry's name as Linux would show it, and its status, negative for a signal."""
-    found = set()
+def parse(entries: Iterable[str]) -> dict[tuple[str, int], float]:
+    """Give how often each entry may fail, by its name as Linux would show it, and its status,
+    which is negative for a signal.
+    """
+    found: dict[tuple[str, int], float] = {}
     for entry in entries:
         match = _ENTRY.fullmatch(entry)
         status = match and (int(match[2]) if match[2] else -_SIGNALS.get(match[3], 0))
         if not match or not status or status > 255:
             raise BadInput(
                 f"may_fail has {entry[:60]!r}: write a program's name and its exit status or"
-                ' signal, as in "gzip:2" or "ssh:KILL"'
+                ' signal, as in "gzip:2" or "ssh:KILL", and perhaps how often, as in "which:1x2"'
             )
         name = match[1].rpartition("/")[2] if match[1].startswith(("/", ".")) else match[1]
-        found.add((name.encode()[:NAME_BYTES].decode(errors="ignore"), status))
+        key = name.encode()[:NAME_BYTES].decode(errors="ignore"), status
+        found[key] = max(found.get(key, 0), int(match[4]) if match[4] else math.inf)
     return found
 
 
@@ -43,8 +52,8 @@ def spell(name: str, status: int) -> str:
 
 def without(counts: Mapping[str, int], may_fail: Iterable[str]) -> dict[str, int]:
     """Return the counts of failures, which are spelt as entries, less those that are excused."""
-    excused = {spell(*entry) for entry in parse(may_fail)} if counts else ()
-    return {name: count for name, count in counts.items() if name not in excused}
+    most = {spell(*entry): count for entry, count in parse(may_fail).items()}
+    return {name: count for name, count in counts.items() if count > most.get(name, 0)}
 
 
 def listed(counts: Mapping[str, int]) -> str:
@@ -53,18 +62,29 @@ def listed(counts: Mapping[str, int]) -> str:
     return ", ".join(words) or "none"
 
 
-def command(campaign: str, may_fail: Sequence[str], failures: Iterable[str]) -> str:
-    """Return the command that adds these entries to a campaign's `may_fail`."""
-    entries = ",".join([*may_fail, *failures])
-    return shlex.join(["carousel", "amend", campaign, "--may-fail", entries])
+def widened(may_fail: Iterable[str], counts: Mapping[str, float]) -> list[str]:
+    """Return `may_fail` with entries for so many of these failures, in place of any that it has."""
+    kept = (entry for entry in may_fail if spell(*next(iter(parse([entry])))) not in counts)
+    return [*kept, *(name if n == math.inf else f"{name}x{n}" for name, n in counts.items())]
 
 
-def advice(campaign: str, may_fail: Sequence[str], failures: Iterable[str]) -> str:
-    """Return the end of a failure's message, with the setting that would excuse these entries."""
-    added = list(dict.fromkeys(failures))[:NAMED_AT_MOST]
-    entries, amend = [*may_fail, *added], command(campaign, may_fail, added)
+def command(campaign: str, may_fail: Sequence[str]) -> str:
+    """Return the command that gives a campaign this `may_fail`."""
+    return shlex.join(["carousel", "amend", campaign, "--may-fail", ",".join(may_fail)])
+
+
+def advice(campaign: str, may_fail: Sequence[str]) -> str:
+    """Return the end of a failure's message, with the setting that would excuse it."""
+    has_counts = min(parse(may_fail).values()) < math.inf
     return (
-        "The output may be cut off. If it is harmless, excuse every such end with this line:"
-        f"\n  may_fail = {json.dumps(entries, ensure_ascii=False)}"
-        f"\nor, for this campaign as it runs, with this command and then `retry`:\n  {amend}"
+        "An entry that ends in x2 allows two such ends in a task, and one with no x any number.\n"
+        * has_counts
+        + "The output may be cut off. If all of that is harmless, excuse it with this line:"
+        f"\n  may_fail = {json.dumps(may_fail, ensure_ascii=False)}"
+        f"\nor, for this campaign as it runs, with this command:\n  {command(campaign, may_fail)}"
     )
+
+
+def as_argument(log_tail: str) -> str:
+    """Reword the `advice` at the end of a log for one who has called `map`."""
+    return _ADVICE.sub(r"with this argument:\n  may_fail=\1", log_tail)

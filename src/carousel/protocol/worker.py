@@ -11,7 +11,6 @@ from carousel.protocol.commands import Sent
 MAX_PAYLOAD_CHARACTERS = 6 * 2**20  # Linux starts no program with more
 MAX_EMPTY_FOLDERS_CHARACTERS = 4_000_000  # of the names of those among one task's inputs
 WORTH_SHARING_BYTES = 2 << 20  # on a busy worker, a smaller input costs less to fetch twice
-SAMPLE_TASKS = 3  # from which a revision's usual failures are learned
 # These go into the log as they come, where one that no column can hold would stay for good.
 _Number = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
@@ -196,11 +195,7 @@ class Result(Row):
     peak_kib: _Measure = None  # of memory
     counters: Annotated[str, msgspec.Meta(max_length=2**18)] = ""  # as `counters.encode` gives
     tree: Annotated[str, msgspec.Meta(max_length=2**23)] = ""  # a `Tree` in JSON, unless empty
-    # How often each program failed, spelt as in `may_fail`, with its status left to its parent.
-    # None if the attempt was not traced.
-    handled: Annotated[dict[str, _Number], msgspec.Meta(max_length=2**10)] | None = None
-    is_sample: bool = False  # it ran all the set-up code, as a function's later calls do not
-    log_tail: Annotated[str, msgspec.Meta(max_length=2**14)] = ""  # only if a program failed
+    # Logs of format 4 have three more fields here. A new field must not take their places.
 
 
 class Ended(Row):
@@ -279,15 +274,11 @@ class Report(Message):
 
 
 class Verdicts(Message):
-    """Final and durable, except `stale`: verify or store the output again, then offer it again.
-
-    A result that is `waiting` for its revision's usual list is kept until a further verdict.
-    """
+    """Final and durable, except `stale`: verify or store the output again, then offer it again."""
 
     accepted: list[int] = []
     refused: list[int] = []
     stale: list[int] = []
-    waiting: list[int] = []
 
 
 def report_gap_s(run_s: float) -> float:

@@ -42,7 +42,7 @@ from carousel.worker.binding import Binding
 from carousel.worker.function import Resident
 from carousel.worker.in_place import InPlace
 from carousel.worker.orders import Answer, Begin, Order, Setup, Source
-from carousel.worker.outcomes import Handled, Measures, NoResult
+from carousel.worker.outcomes import Measures, NoResult
 from carousel.worker.process_tree import ProcessTree
 from carousel.worker.program import Program
 from carousel.worker.removal import remove_tree
@@ -221,12 +221,12 @@ class AttemptRunner:
         if begin.terse and program.is_short and program.cores == 1 and not imports:
             self._binding = Binding(others)
         expected = folder.Expected.of(attempt, program.payload, call.required, kept_bytes)
-        output, facts = self._produce(begin, program.payload, values, order, expected)
+        output, measures = self._produce(begin, program.payload, values, order, expected)
         program.is_short = (seconds := time.monotonic() - self._began) < TERSE_S
         if self._binding:
             self._binding.end()
             self._binding = None
-        made = orders.Made(output, [], 0, *facts, seconds, bool(imports))
+        made = orders.Made(output, [], 0, measures, seconds, bool(imports))
         if resident := self._resident:
             made.resident_bytes, made.why_ended = resident.size_bytes, resident.why_ended
         return made
@@ -315,7 +315,7 @@ class AttemptRunner:
         values: Values,
         order: Order,
         expected: folder.Expected,
-    ) -> tuple[Survey, tuple[Measures, Handled]]:
+    ) -> tuple[Survey, Measures]:
         """Run the command, and give its output once the disk is known to have lost nothing."""
         before_ms = 0 if order.trace else self._awaited_cpu_ms()
         work_was_used = writeback.watch_for_files(order.cwd)
@@ -345,7 +345,7 @@ class AttemptRunner:
                 writeback.check_disks(begin.folder, since, had_files, answer.removed_in)
         cpu_ms = answer.cpu_ms if order.trace else self._awaited_cpu_ms() - before_ms
         measures = max(cpu_ms, 0), answer.peak_bytes >> 10, counters, tree.encoded()
-        return output, (measures, endings.handled(answer, payload))
+        return output, measures
 
     def _awaited_cpu_ms(self) -> int:
         """Return the CPU time of all its commands so far, as far as it shows without a trace."""

@@ -7,8 +7,8 @@ from carousel.protocol import excuses, shell
 from carousel.protocol.worker import Attempt, Payload
 from carousel.worker import verdict
 from carousel.worker.orders import Answer
-from carousel.worker.outcomes import Ending, Handled, NoResult
-from carousel.worker.process_tree import CANNOT_TRACE
+from carousel.worker.outcomes import Ending, NoResult
+from carousel.worker.process_tree import CANNOT_TRACE, NAMED_AT_MOST
 from carousel.worker.verdict import End
 
 # The command could not start for want of something on this machine, whatever the task.
@@ -35,7 +35,8 @@ def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
         raise NoResult("worker" if answer.errno in MACHINE_ERRORS else "failed", cause, answer.tail)
     if answer.status and answer.tail.endswith(f"{shell.TOO_OLD}\n"):
         raise NoResult("worker", "Bash too old for this script", answer.tail)
-    failed = verdict.failures(answer.ends, excuses.parse(payload.may_fail)) if answer.ends else []
+    may_fail = excuses.parse(payload.may_fail) if answer.ends or answer.counts else {}
+    failed = verdict.failures(answer.ends, answer.counts, may_fail)
     if not (fault := _fault(answer, failed, payload)):
         return
     cause, detail = fault
@@ -50,15 +51,6 @@ def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
         raise kind("failed", cause, tail, exceeded="time")
     exit_code = answer.status if answer.status and answer.status > 0 else None
     raise kind("failed", cause, tail, exit_code, "memory" if killed else "")
-
-
-def handled(answer: Answer, payload: Payload) -> Handled:
-    """Give what the leader needs to tell whether the attempt's failed processes are usual."""
-    if not answer.handled:
-        return {} if answer.traced else None, answer.is_first, ""
-    counted = verdict.handled(answer.handled, excuses.parse(payload.may_fail))
-    counts = {excuses.spell(*entry): count for entry, count in counted.items()}
-    return counts, answer.is_first, answer.tail.encode(errors="replace").decode() * bool(counts)
 
 
 def full_disk(answer: Answer, attempt: Attempt, is_still_full: bool) -> NoResult:
@@ -77,8 +69,8 @@ def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, st
     if answer.cut_short:
         return "write cut short", f"a stop may have cut short a write of {answer.cut_short}"
     given_up = answer.given_up and failed
-    told = "\n".join(dict.fromkeys(map(_tell, failed[: excuses.NAMED_AT_MOST])))
     if answer.status != 0 and not given_up:
+        told = _told([end for end in failed if not end.is_handled])  # the command had the others
         return "time limit" if answer.status is None else _status(answer.status), told
     if answer.left and not (given_up or any(end.crashed for end in failed)):
         names = ", ".join(answer.left)
@@ -86,9 +78,18 @@ def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, st
     if not failed:
         return None
     what = _status((first := failed[0]).status)
-    cause = f"a process got {what}" if first.crashed else f"{what} {WHERE[first.role]}"
-    entries = (excuses.spell(end.name, end.status) for end in failed)
-    return cause, f"{told}\n{excuses.advice(payload.name, payload.may_fail, entries)}"
+    if first.is_handled:
+        cause = f"{first.name} failed with {what}"
+    else:
+        cause = f"a process got {what}" if first.crashed else f"{what} {WHERE[first.role]}"
+    added = verdict.entries_for(failed, answer.counts, excuses.parse(payload.may_fail))
+    entries = excuses.widened(payload.may_fail, {excuses.spell(*x): n for x, n in added.items()})
+    told = _told([end for end in failed if end.entry in added])
+    return cause, f"{told}\n{excuses.advice(payload.name, entries)}"
+
+
+def _told(failed: list[End]) -> str:
+    return "\n".join([*dict.fromkeys(map(_tell, failed))][:NAMED_AT_MOST])
 
 
 def _tell(end: End) -> str:
@@ -96,6 +97,8 @@ def _tell(end: End) -> str:
         return "Bash skipped the rest of a command after an error, such as a bad substitution"
     if end.crashed:
         return f"{end.name} {'caught' if end.is_caught else 'was ended by'} {_status(end.status)}"
+    if end.is_handled:
+        return f"{end.name} failed with {_status(end.status)}, and the command went on"
     before = f" before `| {end.piped_to}`" if end.piped_to else ""
     return f"{end.name} failed {WHERE[end.role]}{before}, with {_status(end.status)}"
 

@@ -12,10 +12,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from carousel.protocol import excuses
 from carousel.protocol.template import Values
-from carousel.protocol.worker import SAMPLE_TASKS
-from carousel.worker import function_host, verdict
+from carousel.worker import function_host
 from carousel.worker.function_host import REPLY
 from carousel.worker.orders import GPUS, Answer, Order
 from carousel.worker.outcomes import NoResult
@@ -24,7 +22,6 @@ from carousel.worker.process_tree import ProcessTree, Reminder
 # It is passed as text, since the interpreter may be one in a container.
 HOST = Path(function_host.__file__).read_text()
 MARSHAL_VERSION = 2  # which every Python reads. A list then begins with `[`
-LAST_CALLS = {*range(SAMPLE_TASKS), *(4**n for n in range(16))}  # each is followed by a sample
 
 
 def home_of(scratch: str, runner: int) -> str:
@@ -42,8 +39,6 @@ class Resident:
         self._function, self._start = function, start
         self._home = home_of(os.path.dirname(first_folder), os.getpid())
         self._living: tuple[ProcessTree, socket.socket] | None = None
-        self._had_failures = False  # the process's first call
-        self._calls = 0  # of such processes
         os.mkdir(self._home)
         with suppress(FileNotFoundError):
             os.rename(f"{first_folder}/sent", f"{self._home}/sent")
@@ -58,36 +53,25 @@ class Resident:
             self._end(*self._living, replace(order, keep_log=None))
 
     def call(self, order: Order, values: Values, remind: Reminder) -> Answer:
-        """Only a process's first call has the failures of the imports, and so only that can show
-        what is usual. If a process failed in it, the next calls give further such samples: three
-        in a row, and then ever more rarely, since those three may all have had a bad input.
-        """
-        is_first = not self._living
-        answer = self._call(order, values, remind)
-        answer.is_first = is_first
-        if is_first:
-            self._had_failures = bool(
-                verdict.handled(answer.handled, excuses.parse(order.may_fail))
-            )
-        if self._had_failures:
-            self._calls += 1
-            self.renew(order, is_due=self._calls in LAST_CALLS)
-        return answer
-
-    def _call(self, order: Order, values: Values, remind: Reminder) -> Answer:
+        """Each call is made with what the import has left, so the import's failures count too."""
         if "CAROUSEL_SENT" in order.env:
             order.env["CAROUSEL_SENT"] = f"{self._home}/sent"
+        is_new = not self._living
         tree, line = self._living = self._living or self._bring_to_life(order)
         request, reply = marshal.dumps([order.cwd, order.env, values.given], MARSHAL_VERSION), b""
         # Sending must not block, since the process reads nothing until its runner tends it.
         if len(request) > function_host.MESSAGE_BYTES:
             (path := Path(self._home, "task")).write_bytes(request)
             request = bytes(path)
-        with suppress(ConnectionError):
-            line.send(request)
-        called = tree.follow(order, remind, line.fileno())
-        with suppress(ConnectionError, BlockingIOError):
-            reply = line.recv(REPLY.size + function_host.REASON_BYTES, socket.MSG_DONTWAIT)
+        if is_new:
+            tree.follow(order, remind, line.fileno())
+            tree.keep_failures()
+        called = False
+        if not is_new or _heard(line) == function_host.IMPORTED:
+            with suppress(ConnectionError):
+                line.send(request)
+            called = (tree.follow_to if is_new else tree.follow)(order, remind, line.fileno())
+            reply = _heard(line)
         if len(reply) >= REPLY.size and called:
             written_bytes, self.size_bytes, peak_bytes, self.cpu_s = REPLY.unpack_from(reply)
             self.why_ended = reply[REPLY.size :].decode(errors="replace")
@@ -125,3 +109,9 @@ class Resident:
         self._living, self.size_bytes, self.cpu_s = None, 0, 0
         line.close()
         return tree.end(order)
+
+
+def _heard(line: socket.socket) -> bytes:
+    with suppress(ConnectionError, BlockingIOError):
+        return line.recv(REPLY.size + function_host.REASON_BYTES, socket.MSG_DONTWAIT)
+    return b""

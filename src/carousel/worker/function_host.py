@@ -30,6 +30,7 @@ from typing import Any
 # Bytes written, bytes of memory now and at the call's peak, and all its CPU time. If the process
 # ends, the reason follows as text.
 REPLY, REASON_BYTES = struct.Struct("qqqd"), 500
+IMPORTED = b"."  # is said once, before the first request
 SLACK_BYTES = 64 << 20  # it ends once it holds this and twice what it did after its first task
 PEAK_SLACK_BYTES = 1 << 20  # by which an earlier call's peak may show in a later one's
 MESSAGE_BYTES = 1 << 15  # a longer request comes as the path of a file
@@ -347,6 +348,7 @@ def main() -> None:
     process.note_import()
     pid, most_bytes = os.getpid(), 0
     sizes, written_bytes = os.open("/proc/self/statm", os.O_RDONLY), usage()[0]
+    os.write(line, IMPORTED)
     while request := os.read(line, MESSAGE_BYTES):
         if request.startswith(b"/"):
             request = Path(os.fsdecode(request)).read_bytes()

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Protocol
 
 from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Attempt, Input, Payload, Receipt
-from carousel.worker.outcomes import Handled, Measures, NoResult
+from carousel.worker.outcomes import Measures, NoResult
 
 if TYPE_CHECKING:  # runners use this module, and have no need of those
     from carousel.transfer.client import StorageClient, Stored
@@ -54,7 +54,6 @@ class Output:
     store_again: Callable[[Sequence[Receipt]], Awaitable["Stored"]]
     discard: Callable[[], None] | None = None
     measures: Measures = (None, None, "", "")
-    handled: Handled = (None, False, "")
 
 
 Rest = Callable[

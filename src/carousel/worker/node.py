@@ -591,8 +591,6 @@ class Worker:
             for number in numbers:
                 self._events.add("verdict", now, number, verdict)
                 self._forget(number)
-        for number in verdicts.waiting:
-            self._offers.answered(number)
         for number in verdicts.stale:
             self._events.add("verdict", now, number, "stale")
             self._offers.answered(number)
@@ -680,7 +678,7 @@ def _input_bytes(job: Job) -> int:
 
 def _result(kept: _Kept) -> Result:
     names, output = _names(kept.job.attempt), kept.output
-    return Result(*names, kept.seconds, *astuple(output.stored) + output.measures + output.handled)
+    return Result(*names, kept.seconds, *astuple(output.stored) + output.measures)
 
 
 def _within(needs: Resources, limits: Resources) -> bool:

@@ -26,7 +26,7 @@ class Offers:
         while self._waiting and self._offered_bytes < MAX_OFFERED_BYTES:
             taken.append(result := self._waiting.pop(next(iter(self._waiting))))
             size_bytes = RESULT_BYTES + sum(len(f.name.encode()) + FILE_BYTES for f in result.files)
-            size_bytes += len(result.tree.encode()) + len(result.log_tail.encode())
+            size_bytes += len(result.tree.encode())
             self._offered[result.attempt] = size_bytes
             self._offered_bytes += size_bytes
         return taken

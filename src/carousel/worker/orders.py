@@ -18,7 +18,7 @@ from carousel.protocol.storage import OutputKey
 from carousel.protocol.worker import Attempt
 from carousel.transfer.survey import Survey
 from carousel.transfer.wire import Reply
-from carousel.worker.outcomes import Handled, Measures
+from carousel.worker.outcomes import Measures
 from carousel.worker.verdict import End
 
 LINGER_S = 10.0
@@ -75,8 +75,7 @@ class Answer(msgspec.Struct):
     traced: bool = False
     signalled: tuple[int, str] | None = None  # a signal from outside the attempt, and to whom
     ends: list[End] = []
-    handled: dict[End, int] = {}  # how often each failure was left to a parent to judge
-    is_first: bool = True  # no function was called in its process before
+    counts: dict[End, int] = {}  # how often each end came about, with those left to a parent
     cut_short: str = ""  # a process of whose write tracing or a suspension may have lost a part
     given_up: bool = False  # it was stopped before its time, since it could not commit
     left: list[str] = []  # the processes that the runner had to kill
@@ -183,7 +182,6 @@ class Made(_Message):
     storing: list[str]  # the nodes for which a `Put` will follow
     resident_bytes: int  # of a function's process that lives on
     measures: Measures
-    handled: Handled
     seconds: float  # from its command's start
     has_imported: bool  # that time includes the start of a function's process
     why_ended: str = ""  # if that process could not be kept

@@ -5,7 +5,6 @@ from typing import Literal
 from carousel.protocol.worker import Exceeded
 
 Ending = Literal["failed", "cancelled", "input", "worker", "returned"]
-Handled = tuple[dict[str, int] | None, bool, str]  # a Result's fields from `handled` on
 Measures = tuple[int | None, int | None, str, str]  # a Result's fields from `cpu_ms` to `tree`
 
 

@@ -60,7 +60,8 @@ class ProcessTree:
         self.status: int | None = None  # the command's own
         self._peak_bytes, self._cpu_s = 0, 0.0
         self._worker_socket, self._woken = worker_socket, woken
-        self._orphans: dict[End, None] = {}  # all that is seen with no trace
+        self._orphans: Counter[End] = Counter()  # all that is seen with no trace
+        self._standing: Counter[End] = Counter()  # failures that count for every answer
         self._signals: set[int] = set()  # that have reached the runner
         self._given_up = False
         self._runs, self._dirtied_before = True, _dirtied_bytes()
@@ -96,8 +97,10 @@ class ProcessTree:
         self._deadline = time.monotonic() + (order.time_limit_s or math.inf)
         self._weigh_at, self._peak_bytes = time.monotonic() + WEIGH_S, 0
         self._calm_at, self._awake_ns = time.monotonic(), suspension_watch.awake_ns()
-        if until < 0:
-            return self.follow_on(order, remind)
+        return self.follow_on(order, remind) if until < 0 else self.follow_to(order, remind, until)
+
+    def follow_to(self, order: Order, remind: Reminder, until: int) -> bool:
+        """Go on after `follow`, likewise."""
         self._sources.register(until, select.POLLIN)
         try:
             return self.follow_on(order, remind)
@@ -169,13 +172,20 @@ class ProcessTree:
         """
         if self._signalled() or self._tracer.cut_short:
             return order.linger_s
-        failed = verdict.failures(self._ends(), excuses.parse(order.may_fail))
+        failed = verdict.failures(self._ends(), self._counts(), excuses.parse(order.may_fail))
         if not any(end.crashed or end.role in ("job", "orphan") for end in failed):
             return math.inf
         return (order.time_limit_s or AWAIT_CODE_S) if order.awaits_code else order.linger_s
 
     def _ends(self) -> list[End]:
         return self._tracer.ends() or list(self._orphans)
+
+    def _counts(self) -> Counter[End]:
+        return self._tracer.counts + self._orphans + self._standing
+
+    def keep_failures(self) -> None:
+        """Have the failures so far count for every answer, and not only for the next."""
+        self._standing, self._tracer.counts = self._standing + self._tracer.counts, Counter()
 
     def _signalled(self) -> tuple[int, str] | None:
         """What reaches a runner was sent to the whole job. A trace shows if a drain did harm."""
@@ -210,7 +220,7 @@ class ProcessTree:
         except OSError as error:
             return Answer(f"the log cannot be kept: {error}", errno=error.errno)
         removed_in, self._tracer.removed_in = self._tracer.removed_in, set()
-        handled, self._tracer.handled = self._tracer.handled, Counter()
+        counts, self._tracer.counts = self._counts(), Counter()
         before_s, self._cpu_s = self._cpu_s, self._tracer.cpu_s() if self._traced else 0
         return Answer(
             self._printed.end(LOG_TAIL_BYTES),
@@ -218,7 +228,7 @@ class ProcessTree:
             traced=self._traced,
             signalled=signalled,
             ends=self._ends(),
-            handled=handled,
+            counts=counts,
             cut_short=self._tracer.cut_short,
             given_up=self._given_up and status is None,
             removed_in=list(removed_in),
@@ -274,7 +284,7 @@ class ProcessTree:
         if is_command:
             self.status = status
         elif not self._traced and status not in UNTRACED_STOPS:
-            self._orphans[End(proc.name_of(pid), status, "orphan")] = None
+            self._orphans[End(proc.name_of(pid), status, "orphan")] += 1
         if self._traced:
             self._tracer.ended(pid, status)
         if is_command or not status or not self._traced:

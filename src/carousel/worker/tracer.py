@@ -70,8 +70,9 @@ REQUESTS = (SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGTERM, SIGXCPU)
 # A program that exits after one of these has survived it, as `dd` does a USR1.
 SURVIVABLE = {SIGPIPE, SIGUSR1, SIGUSR2}
 FAULTS = {SIGBUS, SIGFPE, SIGILL, SIGSEGV}  # each is a crash, even if the program catches it
-# So many kinds of handled failure are counted apart. Any further ones are counted under one name.
-MOST_HANDLED, OTHERS = 256, End("(others)", 1)
+# So many kinds of handled failure are counted apart. Any further ones are counted under one name,
+# so that `may_fail` can hold them all.
+MOST_HANDLED, OTHERS = 64, End("(others)", 1)
 # A signal can be taken after its sender has ended, so this many of the ended are remembered.
 REMEMBERED = 1_024
 MOST_FOLDERS = 1_000
@@ -132,7 +133,7 @@ class Tracer:
 
     def __init__(self, command: int, before_removal: Callable[[], object] = bool) -> None:
         self._before_removal = before_removal
-        self.handled: Counter[End] = Counter()  # failures whose status went to a parent
+        self.counts: Counter[End] = Counter()  # each failure once, with its role at that time
         self.signalled: tuple[int, str] | None = None  # the first signal from outside, and to whom
         self.cut_short = ""  # a process that may have lost part of a write
         self.stops_at_each_call = False
@@ -277,7 +278,7 @@ class Tracer:
             return False
         self._jumping.add(thread)
         if reason == SKIPS_COMMAND:
-            self._report(SKIPPED_COMMAND, shell)
+            self._notice(SKIPPED_COMMAND, shell)
         return True
 
     def _is_suspended(self, thread: int, number: int, sender: int) -> None:
@@ -304,10 +305,15 @@ class Tracer:
         if not end.is_handled:
             self._ends.setdefault(end, process)
 
+    def _notice(self, end: End, process: Process) -> None:
+        """Note a failure that its process may outlive."""
+        self._report(end, process)
+        self._count(end)
+
     def _count(self, end: End) -> None:
-        if end.is_handled and end.stopped_by != "another":
-            has_room = end in self.handled or len(self.handled) < MOST_HANDLED
-            self.handled[end if has_room else OTHERS] += 1
+        if end.stopped_by != "another":
+            has_room = end in self.counts or len(self.counts) < MOST_HANDLED
+            self.counts[end if has_room or not end.is_handled else OTHERS] += 1
 
     def _process(self, pid: int) -> Process:
         if pid not in self._processes:
@@ -521,7 +527,7 @@ class Tracer:
                 leader = proc.Status(self._leader_of(thread))
                 if leader.has(b"SigCgt", number):
                     end = End(leader.name, -number, is_caught=True)
-                    self._report(end, self._process(leader.process))
+                    self._notice(end, self._process(leader.process))
             return
         process = (fields := proc.Status(thread)).process
         due = from_process and self._was_due(process, number)
@@ -532,7 +538,7 @@ class Tracer:
         ours = ended_at is not None and (due or time.monotonic() < ended_at + ID_UNUSED_S)
         contained = len(ids) > 1 and sender  # in a PID namespace, a sender outside it is 0
         if number == SIGXCPU and not from_process:  # whatever it does then, it is over its limit
-            self._report(End(fields.name, -number), self._process(process))
+            self._notice(End(fields.name, -number), self._process(process))
         elif from_process and not (contained or sender in self._live or ours):
             self._from_outside(number, fields)
         elif not fields.has(b"SigIgn", number):

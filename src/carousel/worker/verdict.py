@@ -1,8 +1,10 @@
 """Which ends of a command's processes fail its attempt. The rule is pure, and sees only statuses.
 
+Every failed process does, unless the command itself has ended it or its owner has excused it.
 This file imports only the standard library, as the supervisor does.
 """
 
+import math
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping
 from signal import SIGFPE, SIGILL, SIGPIPE, SIGSEGV
@@ -15,6 +17,7 @@ Role = Literal["child", "stage", "job", "orphan", "skip"]
 # Which of the command's own processes told it to end. `itself` is for a signal to its whole group,
 # and for one from a process that it has started.
 Stopper = Literal["", "another", "itself"]
+Entry = tuple[str, int]  # of `may_fail`: a name and a status
 
 # These normally write only to their output, so nothing is cut when its reader leaves.
 FILTERS = (
@@ -37,6 +40,10 @@ class End(NamedTuple):
     passed_on_from: str = ""  # for a subshell: its last child, if that had the same status
 
     @property
+    def entry(self) -> Entry:
+        return self.name, self.status
+
+    @property
     def crashed(self) -> bool:
         """Whether it got a fatal signal that the command did not mean it to get."""
         return self.status < 0 and self.status != -SIGPIPE and not self.stopped_by
@@ -50,27 +57,51 @@ class End(NamedTuple):
 SKIPPED_COMMAND = End("skipped", 1, "skip")  # no process, but `may_fail` can name it
 
 
-def failures(ends: Iterable[End], may_fail: Container[tuple[str, int]]) -> list[End]:
-    """Give the ends that forbid a commit however usual they are, crashes first."""
-    counted = (end for end in ends if not (end.is_handled or _is_excused(end, may_fail)))
-    return sorted(counted, key=lambda end: not end.crashed)
+def failures(
+    ends: Iterable[End], counts: Mapping[End, int], may_fail: Mapping[Entry, float]
+) -> list[End]:
+    """Give the ends that forbid a commit: crashes first, and last those left to a parent.
+
+    `counts` has each failure once. `ends` has those that no parent judges, in their final roles.
+    """
+    totals = _totals(counts, may_fail)
+    failed = (
+        end
+        for end in dict.fromkeys([*ends, *(end for end in counts if end.is_handled)])
+        if not _is_harmless(end, may_fail) and totals[end.entry] > may_fail.get(end.entry, -1)
+    )
+    return sorted(failed, key=lambda end: (not end.crashed, end.is_handled))
 
 
-def handled(
-    ends: Mapping[End, int], may_fail: Container[tuple[str, int]]
-) -> Counter[tuple[str, int]]:
-    """Count by name and status the ends that allow a commit only if they are usual."""
-    counts: Counter[tuple[str, int]] = Counter()
-    for end, count in ends.items():
-        if not (_is_excused(end, may_fail) or (end.passed_on_from, end.status) in may_fail):
-            counts[end.name, end.status] += count
-    return counts
+def entries_for(
+    failed: list[End], counts: Mapping[End, int], may_fail: Container[Entry]
+) -> dict[Entry, float]:
+    """Give the further entries that would excuse all of these, each with how often it may fail.
+
+    Set-up code fails equally often in each task, so a count lets a real fault still show. A stage
+    or a job often fails by a race, and gets a count only if its owner has given it one.
+    """
+    named = {end.entry for end in failed} | {it for it in map(_source, counts) if it in may_fail}
+    own, totals = [end for end in failed if not _is_harmless(end, named)], _totals(counts, named)
+    racing = {end.entry for end in own if not (end.is_handled or end.entry in may_fail)}
+    return {end.entry: math.inf if end.entry in racing else totals[end.entry] for end in own}
 
 
-def _is_excused(end: End, may_fail: Container[tuple[str, int]]) -> bool:
-    entry = end.name, end.status
-    if end.stopped_by == "another" or entry in may_fail:
+def _totals(counts: Mapping[End, int], named: Container[Entry]) -> Counter[Entry]:
+    totals: Counter[Entry] = Counter()
+    for end, count in counts.items():
+        totals[end.entry] += 0 if _is_harmless(end, named) else count
+    return totals
+
+
+def _source(end: End) -> Entry:
+    return end.passed_on_from, end.status
+
+
+def _is_harmless(end: End, named: Container[Entry]) -> bool:
+    """A subshell that passes on the status of a `named` child is judged as that child."""
+    if end.stopped_by == "another" or (end.is_handled and _source(end) in named):
         return True
     if end.is_caught:
-        return entry in JAVAS_FAULTS
+        return end.entry in JAVAS_FAULTS
     return end.status == -SIGPIPE and end.name in FILTERS

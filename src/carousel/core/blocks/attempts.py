@@ -15,7 +15,6 @@ from carousel.core.peers.shortage import shortage, ways_around
 from carousel.core.tasks.attempts import NOT_STARTED, Run, TaskQueue
 from carousel.core.tasks.blame import BREAKER_TASKS, QUICK_PROBES
 from carousel.core.tasks.verdicts import CampaignState
-from carousel.protocol import excuses
 
 TELLING_TASKS = BREAKER_TASKS + QUICK_PROBES  # fewer failing ones may be a run of bad files
 PROMISING_FACTOR = 2  # times the longest failure: a probe that runs so long may well be sound
@@ -102,20 +101,6 @@ def held_tasks(look: Look, queue: TaskQueue, *, stops: bool) -> Block:
         unreadable=unreadable,
         latest=facts.unreadable,
     )
-
-
-def by_usual_list(look: Look, queue: TaskQueue) -> Block | None:
-    """Return a block once all the attempts that run wait for the list of usual failures."""
-    spec, usual = queue.campaign.spec, queue.campaign.facts.usual.get(queue.campaign.revision)
-    if not usual or usual.in_force:
-        return None
-    if not (queue.on_second_host or 0 < queue.open_tasks <= len(queue.runs)):
-        return None
-    runs = chain.from_iterable(queue.runs.values())
-    if not all(run.awaits_list or run.started == NOT_STARTED for run in runs):
-        return None
-    excuse = excuses.command(spec.name, spec.may_fail, usual.counts)
-    return kinds.USUAL_LIST(spec.name, failures=excuses.listed(usual.counts), cures=excuse)
 
 
 def by_hung(look: Look, queue: TaskQueue) -> Block | None:

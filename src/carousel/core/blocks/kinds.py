@@ -122,12 +122,6 @@ OTHER_HOST = Kind(
     [_FAILURES],
 )
 OUTLASTING = Lasting("slots", "[{no_worker}; ]{message}", [_CURES])
-USUAL_LIST = Kind(
-    "slots",
-    "each result had {failures}, and a second host must show if that is usual. If it is harmless, "
-    "excuse it to end the wait",
-    [_CURES],
-)
 OVERDUE = Kind(
     "task",
     "task {task} has run for {run_s:time} on {host}[, and none has finished{is_first:if}]"

@@ -136,7 +136,6 @@ _FIRST: list[Finder] = [
 ]
 _STARTS: list[Finder] = [
     attempts.by_hung,
-    attempts.by_usual_list,
     outputs.by_gate,
     attempts.by_slots,
 ]

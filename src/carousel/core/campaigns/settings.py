@@ -4,9 +4,11 @@ import re
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any, TypeVar
 
+import numpy as np
 from msgspec.structs import asdict, replace
+from numpy.typing import NDArray
 
-from carousel.common.units import duration, size
+from carousel.common.units import count, duration, size
 from carousel.core.campaigns.revisions import recipe, shares_revision
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
@@ -131,7 +133,24 @@ def reconfigure(
             )
             if member is campaign or member.unfinished:
                 what += f"; {'it' if member is campaign else member.name} runs revision {number}"
+    for member, spec in specs.items():
+        if len(tasks := _newly_excused(member, spec)):
+            again = r.pack(tasks), r.TaskState.OPEN, context.next_id, "by the owner"
+            records.append(r.TasksChanged(context.now, member.id, *again, cause=r.Cause.OWNER))
+            what += f"; {count(len(tasks), 'held task')} of {member.name} will run again"
     return f"{campaign.name}: {what or 'no setting was given'}", records
+
+
+def _newly_excused(campaign: Campaign, spec: CampaignSpec) -> NDArray[np.intp]:
+    """Return the held tasks if `may_fail` grows, since any may have lacked just that excuse.
+
+    An amendment runs a trial again anyway.
+    """
+    before, after = excuses.parse(campaign.spec.may_fail), excuses.parse(spec.may_fail)
+    grows = any(most > before.get(entry, 0) for entry, most in after.items())
+    if not grows or campaign.on_trial or campaign.ended:
+        return np.zeros(0, np.intp)
+    return np.flatnonzero(campaign.state == r.TaskState.HELD)
 
 
 def _with_limits(campaign: Campaign, limits: dict[str, int]) -> Reading:

@@ -24,8 +24,8 @@ from carousel.core.catalog.records import (
     pack,
     unpack,
 )
+from carousel.core.catalog.records.attempts import Usual
 from carousel.core.catalog.steps import Column, FormedTasks, Ints
-from carousel.core.catalog.usual import Usual
 from carousel.locality import prefetch
 from carousel.protocol import members
 from carousel.protocol.braces import Scope
@@ -91,7 +91,7 @@ class Facts(msgspec.Struct, weakref=True):
     deleted: int = 0  # of the COMMITTED tasks, those whose owner has deleted their outputs
     delivered: int = 0
     failures: int = 0
-    usual: dict[int, Usual] = {}  # by revision
+    usual: dict[int, Usual] = {}  # by revision; only format 4 learned these
     # For each time that a list in force was shortened: the committed tasks, and what it dropped.
     doubts: list[tuple[bytes, dict[str, int]]] = []
     failure_groups: dict[str, dict[str, FailureGroup]] = {}  # by "cause", "host" and "cartridge"

@@ -1,7 +1,7 @@
-"""Outputs that committed under a usual list which a later task or host has shortened.
+"""Outputs that format 4 put in doubt. No new output is: only an owner excuses a failed process.
 
-They may have had a failure that is no longer usual, and so may be cut off. Their campaign is held
-until its owner redoes them, or excuses that failure with `may_fail`.
+They committed while a failure passed for usual, which a later task lacked, and so may be cut off.
+Their campaign is held until its owner redoes them, or excuses that failure with `may_fail`.
 """
 
 import numpy as np
@@ -37,7 +37,7 @@ def alarm(campaign: Campaign) -> Alarm | None:
         "Redo them, or excuse the failure if it is harmless"
     )
     redo = f"carousel redo {campaign.root.name} --name NEW --doubtful"
-    excuse = excuses.command(name, campaign.spec.may_fail, failures)
+    excuse = excuses.command(name, excuses.widened(campaign.spec.may_fail, failures))
     return Alarm("outputs_doubtful", name, message, (redo, excuse))
 
 

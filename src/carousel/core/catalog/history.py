@@ -78,13 +78,13 @@ def note_hold(campaign: Campaign, record: r.CampaignHeld | r.CampaignReleased) -
 
 
 def note_usual(campaign: Campaign, record: r.UsualChanged) -> None:
-    """Store the list. The history tells each change of what a task may commit with."""
+    """Replay a list of format 4. The outputs from before it was shortened are in doubt."""
     before, usual = campaign.facts.usual.get(record.revision), record.usual
     campaign.facts.usual[record.revision] = usual
     allowed = before.counts if before and before.in_force else {}
     if usual.in_force and usual.counts != allowed:
         what = f"usual failures of revision {record.revision}: {excuses.listed(usual.counts)}"
-        if dropped := usual.excess(allowed):
+        if dropped := {name: n for name, n in allowed.items() if n > usual.counts.get(name, 0)}:
             what += f"; tasks that committed before now may have had {excuses.listed(dropped)}"
             if len(tasks := np.flatnonzero(campaign.made_by(record.revision))):
                 campaign.facts.doubts.append((r.pack(tasks), dropped))

@@ -63,12 +63,7 @@ class SiteFacts(msgspec.Struct):
     pools: list[str] = []  # beside those of cluster.toml
     member_index: list[r.MembersIndexed] = []  # the latest last, each blob once
     level: int = 1  # as in the latest LevelRaised
-    refused_failures: dict[str, dict[int, None]] = {}  # for each, the files: see FailuresRefused
     evidence: dict[int, Evidence] = {}  # by campaign, of those that have not ended
-
-    def note_refusal(self, record: r.FailuresRefused) -> None:
-        for name in record.failures:
-            self.refused_failures.setdefault(name, {}).update(dict.fromkeys(record.files))
 
     def __post_init__(self) -> None:
         levels.require_readable(self.level)

@@ -100,7 +100,7 @@ class Catalog:
             r.Failed: self._failed,
             r.Blamed: self._blamed,
             r.UsualChanged: lambda it: history.note_usual(self.campaigns[it.campaign], it),
-            r.FailuresRefused: lambda record: self.site.note_refusal(record),
+            r.FailuresRefused: lambda _: None,
             r.Suspected: lambda record: self.site.note_suspicions(record),
             r.NodeJoined: self._node_joined,
             **dict.fromkeys(node_changes.APPLIERS, self._node_changed),

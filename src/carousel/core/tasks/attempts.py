@@ -95,9 +95,6 @@ class TaskQueue(Backlog):
         self.deaths: dict[int, int] = {}  # task: workers that have died while they ran it
         self.failed_before = False  # under an earlier leader, and it has not been mended since
         self.reserved: dict[int | None, Reservation] = {}  # by task; None for a probe
-        # Set while results wait for a second host. The campaign then gets the next slot that is
-        # free on one, and this is called with that attempt.
-        self.on_second_host: Callable[[Run], None] | None = None
         self.overdue: set[int] = set()  # tasks that may have a second attempt beside the first
         self.held = self.count_held()  # how many wait for their owner, as last counted
         self.held_bytes = 0
@@ -351,11 +348,6 @@ class Host:
         """Whether it has been barred, and has not succeeded since with any campaign."""
         return self.won < self.failing_from
 
-    @property
-    def is_quarantined(self) -> bool:
-        """Whether it is barred for its failures. A bar with no end only awaits a usual list."""
-        return any(until < math.inf for until in self.barred.values())
-
 
 class Holding:
     """What one group, or one owner in a group, has of a pool."""
@@ -555,7 +547,6 @@ class Run(msgspec.Struct, eq=False):
     output_bytes: int  # as expected
     started: float = NOT_STARTED
     in_slot: bool = True
-    awaits_list: bool = False  # its result waits for the revision's usual list
     is_placed: bool = False  # its host was chosen, so it is not moved
     needs: Resources | None = None  # as they were when it was assigned
     kept_since: float = math.inf  # if it fills a gap: since when its worker has been kept

@@ -119,7 +119,7 @@ class Dispatcher:
                         self._queues.wake(queue, task)
                     elif task is not None and queue.unpark(task):
                         self._queues.requeue(queue, task)
-                    self.place_on(queue, worker)
+                    self._place_on(queue, worker)
                 elif queue not in kept and _has_waited(queue, task, worker, now):
                     kept[queue] = worker
                     worker.pool.idle.pop(worker, None)
@@ -204,7 +204,7 @@ class Dispatcher:
         if task in queue.campaign.facts.shortfalls:  # it waits on the worker for its memory
             able = [w for w in able if w.has(queue.grown(task)[0])]
         able = [w for w in able if w.load <= w.most and w.has(queue.needs, w.taken)]
-        if not able or not self.may_place(queue):
+        if not able or not self._may_place(queue):
             return False
         # Of those that name no deadline, one that has already stayed so long, or else the newest.
         worker = max(able, key=lambda w: (w.deadline, now - w.joined_at > least_s, w.joined_at))
@@ -214,7 +214,7 @@ class Dispatcher:
         self._workforce.file(worker)
         return True
 
-    def place_on(self, queue: TaskQueue, worker: Worker) -> Run | None:
+    def _place_on(self, queue: TaskQueue, worker: Worker) -> None:
         """Give this worker one task, the latest retry if there is one. It is not moved later."""
         attempt = self._context.next_id
         queue.latest_retry_first()
@@ -222,9 +222,8 @@ class Dispatcher:
         self._workforce.file(worker)
         if run := worker.runs.get(attempt):
             run.is_placed = True
-        return run
 
-    def may_place(self, queue: TaskQueue) -> bool:
+    def _may_place(self, queue: TaskQueue) -> bool:
         """Return whether an attempt may go to a chosen worker, whichever host that is on."""
         takes_any_host = queue.breaker.probes > 0 or not queue.breaker.tripped
         return takes_any_host and self.gate.allowance(queue) > 0
@@ -394,8 +393,6 @@ class Dispatcher:
             most = 1 if is_sharer or sharers.note_turn(queue) else most
             if given := (self._attempts if queue.single else self._wide)(queue, worker, most):
                 attempts += given
-                if queue.on_second_host:
-                    queue.on_second_host(worker.runs[given[0].attempt])
                 if kept_s < math.inf:
                     worker.fill_gap([one.attempt for one in given], self._context.now)
                 durable_first |= queue.find_inputs is not None

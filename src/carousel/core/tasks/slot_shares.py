@@ -48,8 +48,6 @@ def own_urgency(queue: TaskQueue) -> tuple[float, ...]:
     """Those of one rank take turns at a first slot, since they may outnumber the slots."""
     if queue.comes_last:
         return math.inf, queue.last_served
-    if queue.on_second_host:
-        return 0, queue.last_served  # it takes one slot of one host
     return len(queue.runs) / queue.slot_weight + 1 / queue.rank_weight, queue.last_served
 
 

@@ -40,8 +40,6 @@ class Workforce:
         self.pools = {name: Pool(name) for name in context.settings.pools}
         self.hosts: dict[str, Host] = {}
         self.workers_joined = 0
-        # It returns those of a worker's results that are to be judged now.
-        self.screen: Callable[[Worker, list[Result]], list[Result]] = lambda _, results: results
         self.reservations = Reservations(self.file)
         self._quiet_since: float | None = None  # the first hello, or the last that `returned`
         self.returned = 0  # workers that an earlier leader had answered
@@ -178,7 +176,6 @@ class Workforce:
             if run := runs.get(attempt):
                 run.started = now
         if report.results:
-            report.results = self.screen(worker, report.results)
             self._offered(worker, report.results)
         if report.ended or report.short_of_room or report.draining:
             self._troubled(worker, report)
@@ -193,26 +190,12 @@ class Workforce:
             self.review(worker)
         for ended in report.ended:
             if run := worker.runs.get(ended.attempt):
-                self.end(run, ended)
+                self._forget(run)
+                self._ended(run, ended)
         for waiting in report.short_of_room:
             if run := worker.runs.get(waiting.attempt):
                 run.queue.note_short_of_room(run, waiting.size, self._context.now)
                 self._queues.note_trouble(run.queue)
-
-    def end(self, run: Run, ended: Ended) -> None:
-        """Take an attempt that gives no result out of the books."""
-        self._forget(run)
-        self._ended(run, ended)
-
-    def offered(self) -> list[tuple[Worker, list[Result]]]:
-        """Return the results that have passed the screen in this step, and are yet to commit."""
-        return self._offers.copy()
-
-    def put_off(self, run: Run) -> None:
-        """Free the slot of an attempt whose result waits. That counts as no success yet."""
-        if run.in_slot:
-            self._free_slot(run)
-        run.awaits_list = True
 
     def _offered(self, worker: Worker, results: list[Result]) -> None:
         self._offers.append((worker, results))
@@ -220,10 +203,9 @@ class Workforce:
         for result in results:
             attempt = result.attempt
             run = runs.get(attempt)
-            if run is not None and (run.in_slot or run.awaits_list):
-                if run.in_slot:
-                    self._free_slot(run)
-                times, run.awaits_list = run.queue.times, False
+            if run is not None and run.in_slot:
+                self._free_slot(run)
+                times = run.queue.times
                 times.samples.append(result.seconds)
                 times.sample_bytes.append(run.input_bytes)
                 times.unseen += 1
@@ -346,19 +328,10 @@ class Workforce:
 
     def serves(self, queue: TaskQueue) -> bool:
         """Whether any worker would take the queue's tasks now, given a free slot."""
-        return any(worker.usable for worker in self.suited(queue))
-
-    def suited(self, queue: TaskQueue) -> Iterator[Worker]:
-        """Yield the workers that could run the queue's tasks, with those that are briefly away.
-        Idle ones come first.
-        """
-        now, drained = self._context.now, self._context.catalog.site.drained_hosts
-        pools = [self.pools[name] for name in sorted(queue.pools & self.pools.keys())]
-        idle = (worker for pool in pools for worker in pool.idle)
-        rest = (it for pool in pools for it in pool.workers.values() if it not in pool.idle)
-        for worker in chain(idle, rest):
-            if not worker.leaving and worker.host.name not in drained and worker.suits(queue, now):
-                yield worker
+        now = self._context.now
+        pools = [self.pools[name] for name in queue.pools & self.pools.keys()]
+        workers = (worker for pool in pools for worker in chain(pool.idle, pool.workers.values()))
+        return any(worker.usable and worker.suits(queue, now) for worker in workers)
 
     def may_lack_workers_of(self, queue: TaskQueue) -> bool:
         """Say whether a worker that an earlier leader had for this campaign may yet come back."""

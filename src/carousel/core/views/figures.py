@@ -247,8 +247,6 @@ class Figures:
                 stories.append(
                     f"running for {duration(self._context.now - run.started)} on {where}"
                 )
-            elif run.awaits_list:
-                stories.append(f"finished on {where}, and waiting for the list of usual failures")
             else:
                 stories.append(f"finished on {where}, and storing its output again")
         if stories:
@@ -477,7 +475,7 @@ class Figures:
             starved=starved,
             idle=slots - busy - starved,
             wanted_slots=wanted.get(pool.name, 0),
-            quarantined=sorted(host.name for host in hosts if host.is_quarantined),
+            quarantined=sorted(host.name for host in hosts if host.barred),
             drained=sorted(h.name for h in hosts if h.name in self._catalog.site.drained_hosts),
         )
 

@@ -2,7 +2,6 @@
 
 from carousel.core.catalog.records.base import Cause, Record, TaskState
 from carousel.core.catalog.suspicion import BreakerTrip, Suspicion
-from carousel.core.catalog.usual import Usual
 from carousel.protocol.base import Row
 from carousel.protocol.worker import Exceeded, Result
 
@@ -69,8 +68,15 @@ class HostDrained(Record):
     reason: str | None  # None lets it work again
 
 
+class Usual(Row):
+    """The failed processes that format 4 let pass, since its first results had all had them."""
+
+    counts: dict[str, int]  # by program and status, spelt as in `may_fail`
+    in_force: bool = False  # results with no more than these committed
+
+
 class UsualChanged(Record):
-    """What is now known of the process failures that are usual for one revision."""
+    """Only logs of format 4 have it. It excuses nothing now, but may put outputs in doubt."""
 
     campaign: int
     revision: int
@@ -78,7 +84,7 @@ class UsualChanged(Record):
 
 
 class FailuresRefused(Record):
-    """A task of these files had these unusual failures. No list may be learned from it again."""
+    """Only logs of format 4 have it, and it has no effect."""
 
     files: list[int]
     failures: list[str]
