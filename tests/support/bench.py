@@ -19,6 +19,9 @@ from tests.support.sites import until
 # Says who it is, and waits to be signalled or let go.
 WAITS = 'echo half; echo $$ > "$PIDS.new"; mv "$PIDS.new" "$PIDS"'
 WAITS += '; until [ -e "$PIDS.go" ]; do sleep 0.01; done; echo rest'
+# The ends of programs that try to change a read-only file.
+REFUSED = [f"{name}:1" for name in ("chmod", "ln", "mkdir", "mount", "mv", "rm", "touch", "umount")]
+REFUSED += ["mount:32", "umount:32"]
 
 # An ordinary user, whoever runs the tests.
 AS_USER = ["unshare", "--map-user=1000", "--map-group=1000"]
@@ -56,10 +59,14 @@ class Bench:
         return []
 
     async def run_excused(self, *command, **options):
-        """Run it, if need be again with the line that its failure prints."""
+        """Run it, if need be again with the printed line. Only a status that a parent has judged
+        is excused so, and no stage, job or crash.
+        """
         try:
             return await self.run(*command, **options)
         except NoResult as why:
+            if not re.fullmatch(r".* failed with .*", why.cause):
+                raise
             return await self.run(*command, **options | line_to_add(why))
 
     async def fail(self, *command, **options):

@@ -18,8 +18,9 @@ needs_old_bash = pytest.mark.skipif("OLD_BASH" not in os.environ, reason="set OL
 
 
 async def commits(bench, lines, **fields):
+    """Say whether it does, once the statuses that it handles are excused."""
     try:
-        return bool(await bench.run(SCRIPT, f"{lines}\necho", ">", "x", **fields))
+        return bool(await bench.run_excused(SCRIPT, f"{lines}\necho", ">", "x", **fields))
     except NoResult:
         return False
 
@@ -73,7 +74,7 @@ async def test_a_failure_after_which_a_script_goes_on_fails_the_attempt(bench, l
 async def test_a_builtin_that_fails_with_no_dash_e_is_not_seen(bench):
     """The manual states this limit. The last test here has a sound line that looks the same."""
     lines = "echo 'f() { set +'e'; }; g() { false; :; }' > s; source ./s; f; g"
-    assert await commits(bench, lines)
+    assert await bench.run(SCRIPT, f"{lines}\necho", ">", "x")
 
 
 async def assert_skips(bench, lines, **fields):

@@ -14,7 +14,7 @@ from carousel.worker import in_place, staging
 from carousel.worker.inherited_state import InheritedState
 from carousel.worker.orders import Source
 from tests.support.batch_systems import installed
-from tests.support.bench import WAITS, needs_namespaces
+from tests.support.bench import REFUSED, WAITS, needs_namespaces
 from tests.support.images import make_image
 from tests.support.sites import until
 
@@ -49,7 +49,7 @@ def cached(bench) -> Path:
 
 async def shell(bench, hot, script: str, in_place: bool = True) -> bytes:
     words = "sh", "-c", script, "{input}", ">", "x"
-    return (await bench.run(*words, inputs=[hot], in_place=in_place))["x"]
+    return (await bench.run(*words, inputs=[hot], in_place=in_place, may_fail=REFUSED))["x"]
 
 
 async def test_tasks_share_the_cached_file_itself_and_none_can_change_it(bench, hot):

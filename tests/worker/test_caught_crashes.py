@@ -53,7 +53,7 @@ def build(tmp_path):
 async def test_a_crash_that_roots_prompt_catches_fails_the_attempt(bench, build, lines):
     why = await bench.fail(SCRIPT, f"echo; {lines.replace('ROOT', str(build()))}", ">", "x")
     assert why.outcome == "failed" and why.cause.startswith("a process got signal 11")
-    assert '"root.exe:SEGV"]' in why.log_tail
+    assert '"root.exe:SEGV"' in why.log_tail
 
 
 async def test_the_line_that_the_failure_prints_excuses_it(bench, build):

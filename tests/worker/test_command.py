@@ -377,7 +377,7 @@ async def test_nor_can_it_make_a_sourced_function_go_on(bench, tmp_path):
 async def test_those_ways_work_as_ever(bench, tmp_path):
     lines = "trap 'echo $LINENO $?' ERR; trap 'echo end' EXIT; f() { trap 'echo \\\\n' EXIT; }\n"
     lines += "export -f f; bash -c f; alias; g() { (exit 3); :; }; tolerate g"
-    assert await after_set_up(bench.run, tmp_path, lines) == {"x": b"\\n\n3 3\n\nend\n"}
+    assert await after_set_up(bench.run_excused, tmp_path, lines) == {"x": b"\\n\n3 3\n\nend\n"}
 
 
 @pytest.mark.parametrize(
@@ -409,8 +409,10 @@ async def test_those_ways_work_as_ever(bench, tmp_path):
         'eval "$(cat $SET_UP)"',
     ],
 )
-async def test_a_failure_that_a_script_or_its_sourced_file_expects_is_none(bench, tmp_path, lines):
-    assert await after_set_up(bench.run, tmp_path, lines)
+async def test_a_failure_that_a_script_or_its_sourced_file_expects_can_be_excused(
+    bench, tmp_path, lines
+):
+    assert await after_set_up(bench.run_excused, tmp_path, lines)
 
 
 BINDS = """

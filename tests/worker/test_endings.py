@@ -59,9 +59,9 @@ async def test_a_failure_that_nothing_waits_for_counts_whenever_it_comes(bench, 
         assert why.cause == "exit 1 in the background"
 
 
-async def test_a_failure_that_its_parent_has_seen_is_the_parents_business(bench):
+async def test_a_failure_that_its_parent_has_seen_is_counted(bench):
     script = "for n in $(seq 100); do /bin/false; done; echo"
-    assert await bench.run("sh", "-c", script, ">", "x") == {"x": b"\n"}
+    assert await bench.lacks("sh", "-c", script, ">", "x") == ["false:1x100"]
 
 
 @pytest.mark.parametrize("trace", [True, False])
@@ -100,7 +100,9 @@ async def test_may_fail_excuses_a_childs_crash_but_never_the_command(bench):
     assert (await bench.fail("grep", "-c", "absent", "{input}", ">", "x")).cause == "exit 1"
 
 
-@pytest.mark.parametrize("entry", ["grep", "grep:0", "grep:256", ":1", "grep:kill", "grep:NO"])
+@pytest.mark.parametrize(
+    "entry", ["grep", "grep:0", "grep:256", ":1", "grep:kill", "grep:NO", "a:1x0"]
+)
 def test_a_misspelt_excuse_is_refused(entry):
     with pytest.raises(BadInput, match="gzip:2"):
         excuses.parse([entry])

@@ -12,7 +12,7 @@ from carousel.protocol.shell import FUNCTION
 from carousel.protocol.storage import Delete, MayUnlink, Removed, Unlink
 from carousel.protocol.worker import Assign, Input
 from carousel.worker import in_place
-from tests.support.bench import AS_ROOT, AS_USER, needs_namespaces
+from tests.support.bench import AS_ROOT, AS_USER, REFUSED, needs_namespaces
 from tests.support.payloads import attempt, payload
 from tests.support.pilot import CONTENT
 from tests.support.sites import until
@@ -34,7 +34,7 @@ def copy_in(site):
 def assign(pilot, script, count=1, copy=""):
     script = f'f="$1"; c="{copy}"; d=$(dirname "$c"); {script}'
     words = "sh", "-c", script, str(pilot.folder), "{input}", ">", "x"
-    pilot.assign(*words, count=count, in_place=True)
+    pilot.assign(*words, count=count, in_place=True, may_fail=REFUSED)
 
 
 async def outcomes(pilot, count=1):

@@ -82,7 +82,7 @@ async def test_one_line_covers_failures_of_every_role_and_leaves_out_subshells(b
     lines = "x=$(ls absent; exit) || x=$(ls absent; exit) || :; cat absent | sort; rm absent & wait"
     command = "bash", "-c", f"{lines}; echo", ">", "x"
     assert await bench.lacks(*command) == ["cat:1", "rm:1", "ls:2x2"]
-    assert await bench.run_excused(*command)
+    assert await bench.run(*command, may_fail=await bench.lacks(*command))
 
 
 async def test_one_line_covers_failures_of_very_many_kinds(bench):

@@ -370,8 +370,8 @@ async def test_a_stage_or_job_that_breaks_off_fails_the_attempt(bench, env, shel
 
 @pytest.mark.parametrize("shell", SHELLS)
 @pytest.mark.parametrize("script", SOUND + SET_UPS)
-async def test_a_sound_script_commits(bench, env, shell, script):
-    assert await bench.run(*command_for(shell, script), env=env)
+async def test_a_sound_script_has_no_failed_stage_or_job(bench, env, shell, script):
+    assert await bench.run_excused(*command_for(shell, script), env=env)
 
 
 @pytest.mark.parametrize("shell", SHELLS)
@@ -382,7 +382,7 @@ async def test_a_status_that_a_program_discards_is_counted(bench, env, shell, sc
 
 @pytest.mark.parametrize("script", SET_UPS)
 async def test_a_set_up_commits_under_strict_bash(bench, env, script):
-    assert await bench.run(SCRIPT, f"{script}\necho", ">", "x", env=env)
+    assert await bench.run_excused(SCRIPT, f"{script}\necho", ">", "x", env=env)
 
 
 @pytest.mark.parametrize("script", OWN_DECISION[1::2])
@@ -403,7 +403,9 @@ async def test_a_harmless_failure_commits_with_the_line_that_it_prints(bench, en
 )
 async def test_zsh_has_stages_and_jobs_too(bench, env, script):
     assert line_to_add(await bench.fail(*command_for("zsh", script), env=env))
-    assert await bench.run(*command_for("zsh", "x=$(zcat $IN) || cat absent || (false)"), env=env)
+    assert await bench.run_excused(
+        *command_for("zsh", "x=$(zcat $IN) || cat absent || (false)"), env=env
+    )
 
 
 @pytest.mark.parametrize(
@@ -435,7 +437,7 @@ async def test_a_job_is_seen_even_if_its_shell_does_not_mark_it(bench, env, shel
     ],
 )
 async def test_what_only_looks_like_a_job_of_bash_is_none(bench, env, script):
-    assert await bench.run(*command_for("bash", script), env=env)
+    assert await bench.run_excused(*command_for("bash", script), env=env)
 
 
 @pytest.mark.parametrize(

@@ -20,6 +20,7 @@ from pathlib import Path
 from carousel.config import Site
 from carousel.worker.command import CommandRunner
 from carousel.worker.job import Job
+from tests.support.bench import REFUSED
 from tests.support.payloads import MemoryStorage, attempt, payload
 
 async def main(folder, script, before):
@@ -27,7 +28,7 @@ async def main(folder, script, before):
     runner = CommandRunner("id", folder / "scratch", 100, os.environ, site=site)
     await runner.prepare(None if os.getenv("UNHIDDEN") else site.secrets)
     os.system(before)
-    work = payload("sh", "-c", script, str(site.cluster.site_buffer), ">", "x")
+    work = payload("sh", "-c", script, str(site.cluster.site_buffer), ">", "x", may_fail=REFUSED)
     await runner.run(Job(attempt(1, storage.stage(b"")), work), storage)
     print(storage.outputs[1]["x"].decode())
     await runner.close()

@@ -177,7 +177,8 @@ async def test_a_suspended_command_stands_still_and_then_finishes(bench):
 )
 async def test_what_a_command_does_to_its_own_processes_is_its_business(bench, script):
     env = {"PYTHON": sys.executable, "POOL": POOL, "BY_PIDFD": BY_PIDFD}
-    assert await bench.run("sh", "-c", f"{script}\necho", ">", "x", env=env) == {"x": b"\n"}
+    fields = {"env": env, "may_fail": ["timeout:124x1", "timeout:KILLx1", "grep:1"]}
+    assert await bench.run("sh", "-c", f"{script}\necho", ">", "x", **fields) == {"x": b"\n"}
 
 
 async def test_a_job_that_the_end_of_its_pid_namespace_cuts_off_fails_the_attempt(bench):

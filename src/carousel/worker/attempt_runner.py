@@ -323,8 +323,11 @@ class AttemptRunner:
         with writeback.watching(begin.folder) as since:
             answer = self._run(order, values)
             self._in_place.check()
+            lacked_room = (is_full := fullness.look(order.scratch)) or was_full()
+            if lacked_room:  # which explains the failures that the command has let pass
+                answer.counts = {end: n for end, n in answer.counts.items() if not end.is_handled}
             endings.judge(answer, begin.attempt, payload)
-            if (is_full := fullness.look(order.scratch)) or was_full():
+            if lacked_room:
                 raise endings.full_disk(answer, begin.attempt, is_full)
             if self._has_spoken:
                 self._worker_socket.send(orders.Freed())

@@ -23,6 +23,7 @@ from carousel.worker.shell_memory import LAST_JOB, Breakpoint
 from carousel.worker.verdict import End, Role
 
 USERS_DESCRIPTORS = 9  # scripts name those up to this one
+APPTAINERS = ("apptainer", "starter", "starter-suid")  # the programs that lead into a container
 
 Report = Callable[[End, "Process"], None]
 
@@ -39,6 +40,8 @@ class Process:
         self._log: str = parent._log if parent else ""  # the pipe that the runner reads
         self.is_piped: bool = bool(parent and parent.is_piped)  # it may write to another pipe
         self.program: str = parent.program if parent else ""
+        # It is the Apptainer that the worker has started, or a copy of that, and no user's program.
+        self.is_apptainer: bool = parent.is_apptainer if parent else False
         self.reader: Process | None = None  # the next stage, which helps to find this one
         self._role: Role = "child"
         self._end: End | None = None
@@ -86,6 +89,7 @@ class Process:
         self.breakpoint = None
         is_first = not self.program and not self.parent  # the runner hands on no whole pipe
         self.program = proc.program_of(self.pid)
+        self.is_apptainer = (is_first or self.is_apptainer) and self.program in APPTAINERS
         self._is_shell = bool(proc.SHELL.fullmatch(self.program))
         if self._is_shell and not is_first:  # Make hands a whole pipe to all that it starts
             reads, writes = proc.pipe_ends(self.pid, proc.links(self.pid))

@@ -231,7 +231,10 @@ class Tracer:
                 self._look_for_pending(fields)
                 if status:
                     end = End(fields.name, status, stopped_by=self._stopper(fields, status))
-                    self._count(self._process(thread).failed(end, fields))
+                    end = (process := self._process(thread)).failed(end, fields)
+                    # Apptainer tries out its helpers, and ends with the command's own status.
+                    if not (end.is_handled and process.parent and process.parent.is_apptainer):
+                        self._count(end)
                 if thread in self._live:
                     self._ended_cpu_s += proc.cpu_s(thread)
                 self._goes_to_parent(fields)
