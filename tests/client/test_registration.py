@@ -247,3 +247,32 @@ def test_a_dataset_that_a_redo_leaves_with_no_task_loses_its_files(carousel):
     carousel.client.wait(["cut", "kept"])
     assert "1 added, 2 detached" in carousel(*words)
     assert not list(carousel.rucio.list_files(SCOPE, "kept.run1"))
+
+
+def test_no_dataset_is_closed_while_a_task_has_no_delivered_output(carousel):
+    carousel.client.submit({"name": "late", "script": SCRIPT, "inputs": {"datasets": "*"}})
+    carousel.client.wait(["late"])
+    carousel("outputs", "late", "--delete", "--yes")
+    carousel("amend", "late", "--destination", carousel.folder / "results", "--yes")
+    redo(carousel, "late", 0)
+    done = registration(carousel, "late").once()
+    assert carousel.client.campaign("late").ending == "complete"
+    assert (done.added, done.lacking, done.ending) == (1, 3, "incomplete")
+    assert carousel.rucio.get_metadata(SCOPE, "late.run1")["is_open"]
+
+
+def test_a_redo_during_a_pass_leaves_the_dataset_open(carousel, monkeypatch):
+    submit(carousel, "raced")
+    running, real = registration(carousel, "raced"), Registration._pass
+
+    def after_a_redo(job, rucio):
+        monkeypatch.undo()
+        carousel("amend", "raced", "--script", "sleep 1000; : {input}")
+        carousel("redo", "raced", "--task", 0, "--name", "raced-0", "--yes")
+        real(job, rucio)
+
+    monkeypatch.setattr(Registration, "_pass", after_a_redo)
+    done = running.once()
+    carousel("cancel", "raced-0", "--yes")
+    assert (done.added, done.ending) == (3, None)
+    assert carousel.rucio.get_metadata(SCOPE, "raced.run1")["is_open"]

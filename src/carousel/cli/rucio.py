@@ -36,7 +36,8 @@ def register_outputs(
 ) -> None:
     """Keep Rucio's datasets in line with a campaign's deliveries, and close them at its end.
 
-    Safe to kill and to repeat. Exits with 7 if the campaign has ended with tasks given up.
+    Safe to kill and to repeat. Exits with 7 if the campaign has ended, and some task has no
+    delivered output that stands.
     """
     from carousel.client.registration import Registration
 
@@ -55,6 +56,10 @@ def register_outputs(
         else:
             job.follow(every_s, watch)
     state = "closed" if job.done.ending == "complete" else "left open"
+    if job.done.ending == "incomplete" and job.done.lacking:
+        state += (
+            f", since there is no valid delivered output of {units.count(job.done.lacking, 'task')}"
+        )
     common.emit(job.done, as_json, f"{_summary(job.done)}. The datasets are {state}.")
     raise typer.Exit(Exit.INCOMPLETE if job.done.ending == "incomplete" else Exit.OK)
 

@@ -8,7 +8,7 @@ older news cannot undo the work of another. See journal/registering-with-rucio.m
 import json
 import re
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -46,7 +46,10 @@ class Registered(msgspec.Struct, kw_only=True):
     removed: int = 0
     # By dataset: the files that were delivered again within the RSE. Rucio keeps their old paths.
     at_old_paths: dict[str, int] = {}
-    ending: Ending | None = None  # of the campaign. If it is "complete", the datasets are closed
+    # The campaign's, but "complete" only if every task has a delivered output that stands. The
+    # datasets are then closed.
+    ending: Ending | None = None
+    lacking: int = 0  # tasks with no such output
 
 
 @dataclass
@@ -76,6 +79,7 @@ class Registration:
         self._settled: dict[str, tuple[dict[str, str], bool]] = {}
         self._removed: set[str] = set()  # collected outputs that have no replica any more
         self._others: set[str] = set()  # datasets with a matching name and no file of ours
+        self._ending: Ending | None = None  # the campaign's
         self._is_behind = True
 
     def follow(self, every_s: float, watch: Callable[[Registered | CarouselError], object]) -> None:
@@ -96,21 +100,24 @@ class Registration:
         return self._catch_up()
 
     def _catch_up(self) -> Registered:
-        status = self.client.campaign(self.campaign)  # first, so that its end covers the manifests
-        if status.redoes:
-            raise BadInput(
-                f"{self.campaign} is a redo: register {status.redoes}, which includes it"
-            )
-        self._is_behind |= status.ending != self.done.ending
-        self.done.ending = status.ending
-        self._read_on()
+        self._read_news()
         while self._is_behind:
             with server.connected() as rucio:
                 rucio.get_rse(self.rse)
                 self._pass(rucio)
             self._is_behind = False
-            self._read_on()  # another run may have been ahead of this pass
+            self._read_news()  # a redo or another run may have been ahead of this pass
         return self.done
+
+    def _read_news(self) -> None:
+        status = self.client.campaign(self.campaign)  # first, so that its end covers the manifests
+        if status.redoes:
+            raise BadInput(
+                f"{self.campaign} is a redo: register {status.redoes}, which includes it"
+            )
+        self._is_behind |= status.ending != self._ending
+        self._ending = status.ending
+        self._read_on()
 
     def _read_on(self) -> None:
         while True:
@@ -145,22 +152,26 @@ class Registration:
         valid = rows.filter(state="committed")
         places = dict(zip(valid["attempt"], range(len(valid)), strict=True))
         wanted = {name: dict[str, tuple[File, int]]() for name in rows["dataset"].unique().sort()}
-        void = set[str]()
+        void, lacking = set[str](), Counter[str](dict(rows["dataset"].value_counts().iter_rows()))
         for output, entry in self._last.items():
             if entry.event in ("delivered", "reinstated") and entry.attempt in places:
-                its = wanted[valid["dataset"][place := places[entry.attempt]]]
+                its = wanted[dataset := valid["dataset"][place := places[entry.attempt]]]
+                lacking[dataset] -= 1
                 its |= {name: (file, place) for name, file in self._replicas[output].items()}
             else:
                 void.update(self._replicas[output])
         if self._last and not any(self._replicas.values()):
             raise BadInput(f"no delivered file of {self.campaign} matches --files and --under")
+        self.done.lacking = lacking.total()
+        is_short = self._ending == "complete" and self.done.lacking
+        self.done.ending = "incomplete" if is_short else self._ending
         wanted |= {dataset: {} for dataset in self._emptied(rucio, wanted.keys(), void)}
         for dataset, files in wanted.items():
             urls = {name: file["pfn"] for name, (file, _) in files.items()}
             goal = urls, self.done.ending == "complete"
             if self._settled.get(dataset) != goal:
                 self._settled.pop(dataset, None)
-                self._bring_in_line(rucio, dataset, files, void, valid)
+                self._bring_in_line(rucio, dataset, files, void, valid, not lacking[dataset])
                 self._settled[dataset] = goal
         self.done.datasets = {f"{self._scope}:{it}": len(its) for it, its in wanted.items() if its}
         self._remove_collected(rucio)
@@ -195,6 +206,7 @@ class Registration:
         wanted: dict[str, tuple[File, int]],
         void: set[str],
         rows: pl.DataFrame,
+        is_whole: bool,
     ) -> None:
         from rucio.common.exception import DataIdentifierNotFound
 
@@ -208,7 +220,9 @@ class Registration:
         listed = {it["name"] for it in rucio.list_files(**did) if it["scope"] == self._scope}
         replicas = self._replicas_of(rucio, [did])
         missing = sorted(wanted.keys() - (listed & replicas.keys()))
-        if not is_open and (missing or listed & void):  # a redo has come after the end
+        if not is_open and (
+            missing or listed & void or not is_whole
+        ):  # a redo has come after the end
             is_open = rucio.set_status(**did, open=True)
         for names in _batches(sorted(listed & void)):
             rucio.detach_dids(**did, dids=list(map(self._did, names)))
