@@ -1139,6 +1139,11 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [dropped-status-commits-cut](dropped-status-commits-cut.md) | A dropped status, a caught crash or `\| head` committed a cut output |
 | [late-removal-takes-last-version](late-removal-takes-last-version.md) | A removal that landed late took a task's last version |
 | [in-place-archives-a-link](in-place-archives-a-link.md) | With `in_place`, `tar` committed a link in place of its input |
+| [search-of-a-long-chain-never-ends](search-of-a-long-chain-never-ends.md) | A redo under a long reduction hung every leader |
+| [collect-takes-result-with-no-successor](collect-takes-result-with-no-successor.md) | `collect` removed a step's last results, after a redo had renamed the parent's file |
+| [part-of-a-group-passes-for-the-total](part-of-a-group-passes-for-the-total.md) | The sum of a part of a group was delivered as the total |
+| [collect-trusts-the-nodes-copies](collect-trusts-the-nodes-copies.md) | `collect` removed a file whose successor was damaged at the destination |
+| [rucio-dataset-closed-short](rucio-dataset-closed-short.md) | `register` closed a dataset that lacked tasks' files |
 | [groups-gave-wrong-results](groups-gave-wrong-results.md) | Datasets, groups, inputs and patterns gave wrong results with exit 0 |
 | [shared-input-writable-once](shared-input-writable-once.md) | A shared input was writable only for a worker's first task |
 | [connections-judge-certificates-differently](connections-judge-certificates-differently.md) | Storage nodes showed the token to a revoked server, and judged certificates unlike the gateway |

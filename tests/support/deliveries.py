@@ -51,7 +51,9 @@ class Delivering(Works):
                 (node := self.nodes.wire.nodes[peer]).send(answer := self.carry_out(order))
                 if isinstance(order, m.ReadBackOutputs):
                     keys = (it.key for it in compress(order.delivery_items, answer.found))
-                    node.outputs |= {key.attempt: key for key in keys}
+                    node.outputs |= {
+                        it.attempt: it for it in keys if it.attempt not in order.only_checked
+                    }
 
     def carry_out(self, order):
         if not isinstance(order, m.DeliverOutputs):

@@ -161,6 +161,7 @@ class Destinations:
             node.send(answer := self._land(order))
             if isinstance(order, m.ReadBackOutputs):
                 keys = [it.key for it in compress(order.delivery_items, answer.found)]
+                keys = [it for it in keys if it.attempt not in order.only_checked]
                 node.outputs |= {key.attempt: key for key in keys}
                 self._checker.seen["outputs read back"] += len(keys)
 

@@ -256,6 +256,7 @@ class ReadBackOutputs(Message):
     routes: list[Target] = []
     mounts: list[str] = []  # as in OpenDestination
     past_errors: bool = False  # as in FindOutputs
+    only_checked: list[int] = []  # attempts that nodes have: they are read through, and not stored
 
 
 Order = (

@@ -98,10 +98,23 @@ def orders_of_a_collect(drop: bool) -> list[str]:
     return [type(order).__name__ for order in site.orders]
 
 
-def test_a_dropped_successor_is_read_once_and_one_that_the_nodes_have_is_not():
+@pytest.mark.parametrize("drop", [True, False])
+def test_each_successor_is_read_once(drop):
     rest = ["WriteManifest", "WriteManifest", "RemoveFiles", "FindOutputs"]
-    assert orders_of_a_collect(drop=False) == rest
-    assert orders_of_a_collect(drop=True) == ["ReadBackOutputs", *rest]
+    assert orders_of_a_collect(drop) == ["ReadBackOutputs", *rest]
+
+
+def test_a_file_stays_if_its_successors_is_damaged_though_the_nodes_have_that():
+    site = Redone(drop=False)
+    place, (damaged, *_) = site.places[URL], sorted(site.new)
+    place.files = {path: -1 if it == damaged else it for path, it in place.files.items()}
+    site.collect()
+    (old,) = site.there() & site.old
+    assert site.task_of()[old] == site.task_of()[damaged]
+    assert [alarm.kind for alarm in site.engine.outputs.alarms()] == ["delivery_refused"]
+    assert site.delete("fix").undelivered == 1
+    site.wait(100)
+    assert site.copies()[damaged] == 2
 
 
 @pytest.mark.parametrize("drop", [True, False])

@@ -69,3 +69,12 @@ async def test_a_file_that_cannot_be_read_holds_up_no_other(rig, tmp_path, monke
     outage = (await read_back(rig, out, outputs)).outage
     assert "2-id/a cannot be read" in outage and "Permission denied" in outage
     assert (await read_back(rig, out, outputs, past_errors=True)).found == [False, True]
+
+
+async def test_an_output_that_is_only_checked_is_read_through_and_not_stored(rig, tmp_path):
+    put(out := tmp_path / "out", 1, {"a": b"sound"})
+    put(out, 2, {"a": b"souNd"})
+    answer = await read_back(
+        rig, out, {1: {"a": b"sound"}, 2: {"a": b"sound"}}, only_checked=[1, 2]
+    )
+    assert answer.found == [True, False] and await stored(rig, [1, 2]) == []

@@ -16,6 +16,7 @@ from carousel.core.catalog.account import is_final
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import live_readers, unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.succession import chain_of, cut_short, dropped_out, required_patterns
 from carousel.core.steps.reader import Reader
 from carousel.core.tasks.attempts import TaskQueue
 
@@ -116,9 +117,28 @@ def for_its_owner(step: Campaign) -> Block:
     if step.step and (tasks := counts[TaskState.UNREADABLE]):
         parent, latest = step.step.parent.name, step.facts.unreadable
         return kinds.STEP_INPUTS_GONE(step.name, tasks=tasks, latest=latest, parent=parent)
-    return kinds.STEP_TASKS_HELD(
+    block = kinds.STEP_TASKS_HELD(
         step.name, tasks=counts[TaskState.HELD] + counts[TaskState.DEFERRED]
     )
+    if counts[TaskState.DEFERRED] and (cause := lack_of_inputs(step)):
+        text = f"a task that would read only a part of its group waits for `retry`: {cause}"
+        block.besides(kinds.NOTE(step.name, text=text))
+    return block
+
+
+def lack_of_inputs(step: Campaign) -> str:
+    """Say why the step lacks inputs that nobody has given up, if it does."""
+    if cancelled := cut_short(step):
+        return f"{cancelled.name} was cancelled before its end"
+    for reader, its in chain_of(step):
+        if not reader.facts.growing and len(keys := dropped_out(reader)):
+            options = shlex.join(f"--optional-files={it}" for it in required_patterns(reader))
+            return (
+                f"{reader.name} finds no file any more in {count(len(keys), 'output')} that "
+                f"{its.parent.name} has made again. Mend and redo {its.parent.name}, or if that is "
+                f"right, give `carousel amend {reader.name} {options}`"
+            )
+    return ""
 
 
 def for_lacking_inputs(look: Look, queue: TaskQueue) -> Block:

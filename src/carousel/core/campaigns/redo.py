@@ -198,7 +198,7 @@ class Redos:
     ) -> Iterator[Part | None]:
         marks: cascade.Marks = {}
         search = cascade.reach(self._context, seeds, marks, head)
-        yield from cascade.in_turns(search)
+        yield from self._context.allowance.in_turns(search)
         for root, marked in marks.items():
             is_bad = np.zeros_like(marked)
             for keys in (keys for its, keys in bad if its is root):
@@ -451,16 +451,11 @@ class Redos:
         """The steps may start tasks again after the turn in which this ends."""
         context, named = self._context, self._catalog.campaign(redo.campaign)
         source = cascade.source_of(named)
-        called_bad = [(named.root, part.keys[part.named]) for part in parts]
         if _amends_step(named, redo):
             context.record(r.Amended(context.now, named.id, None, redo.command, context.next_id))
         with self._scheduler.steps_halted(source):
-            bad: cascade.Marks = {}
-            yield from cascade.in_turns(cascade.made_from(called_bad, bad))
-            if redo.revision is None:  # naming a task does not say that its own output is bad
-                bad.pop(named.root, None)
-            work = cascade.supersede(context, self._seeds(parts), redo.name, bad)
-            yield from cascade.in_turns(work)
+            work = cascade.supersede(context, self._seeds(parts), redo.name)
+            yield from context.allowance.in_turns(work)
         self._scheduler.spare_outputs(source, context.now)
 
     def _record_step_redone(self, redo: Redo, parts: Sequence[Part]) -> None:

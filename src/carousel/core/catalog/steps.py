@@ -90,6 +90,8 @@ class FormedTasks(TaskBatch):
         self.closure = Column(np.uint8)  # UNTOLD, COMPLETE or CUT
         self.is_dissolved, self.dissolved = Column(np.bool_), 0  # and how many are
         self._first_reader = Column(np.int32)  # by the parent's key: its key here, plus one
+        # By the parent's key: a dissolved task was to read it, and no other has taken it yet.
+        self._is_released, self._released = Column(np.bool_), 0
         self.names = _Numbers(self.key)
         if declared.reads is not None:
             self._declare(declared.reads)
@@ -130,6 +132,7 @@ class FormedTasks(TaskBatch):
         read, at = np.unique(sources, return_index=True)
         new = first[read] == 0  # an output's pieces may come in two pages of a checkpoint
         first[read[new]] = np.repeat(keys, counts)[at[new]] + 1
+        self._release(read, False)
         self.row.extend(np.full(len(keys), NONE))
         self.repeat(keys)
 
@@ -151,7 +154,23 @@ class FormedTasks(TaskBatch):
         """These must be all the readers of what they read."""
         self.is_dissolved.values[keys] = True
         self.dissolved += len(keys)
-        self._first_reader.values[self.sources_of(keys)[0]] = 0
+        self._first_reader.values[read := self.sources_of(keys)[0]] = 0
+        self._release(read, True)
+
+    def _release(self, sources: Ints, is_released: bool) -> None:
+        if is_released or self._released:
+            column = self._is_released.reach(len(self._first_reader.values))
+            changed = np.unique(sources[column[sources] != is_released])
+            column[changed] = is_released
+            self._released += len(changed) if is_released else -len(changed)
+
+    @property
+    def released(self) -> Ints:
+        """The parent's keys that a task here has had, and that none has now."""
+        return np.flatnonzero(self._is_released.values[: None if self._released else 0])
+
+    def are_released(self, sources: Ints) -> NDArray[np.bool_]:
+        return np.asarray(self._is_released.reach(int(sources.max(initial=0)) + 1)[sources])
 
     def restore_dissolved(self, keys: Ints) -> None:
         """After the last page of a checkpoint. Later tasks may read what these did."""
@@ -161,6 +180,7 @@ class FormedTasks(TaskBatch):
             sources, counts = self.sources_of(standing)
             read, at = np.unique(sources, return_index=True)
             self._first_reader.values[read] = np.repeat(standing, counts)[at] + 1
+            self._release(read, False)
 
     def sources_of(self, keys: Ints) -> tuple[Ints, Ints]:
         """The parent's keys that these tasks read, and how many each does."""

@@ -25,7 +25,38 @@ DELIVERED = np.uint8(TaskFlag.DELIVERED)
 
 def chain_of(campaign: Campaign) -> Chain:
     """The steps that lead to this one, and itself."""
-    return [*chain_of(campaign.step.parent), (campaign, campaign.step)] if campaign.step else []
+    chain: Chain = []
+    while step := campaign.step:
+        chain.append((campaign, step))
+        campaign = step.parent
+    return chain[::-1]
+
+
+def required_patterns(campaign: Campaign) -> list[str]:
+    """The patterns of a step's `files` that its owner has not made optional."""
+    reading = campaign.spec.outputs_of
+    return sorted(set(reading.files).difference(reading.optional_files)) if reading else []
+
+
+def dropped_out(campaign: Campaign) -> Ints:
+    """The parent's outputs that this step once read, and that have since been made again with no
+    file for it. They are missing inputs, unless all its patterns are optional. While the step
+    forms tasks, some may only wait for theirs.
+    """
+    if not (campaign.step and required_patterns(campaign)):
+        return np.zeros(0, np.int32)
+    keys = campaign.step.released
+    return np.asarray(keys[campaign.step.parent.versions.states(keys) == TaskState.COMMITTED])
+
+
+def cut_short(campaign: Campaign) -> Campaign | None:
+    """A campaign before this step that was cancelled with work left, which nobody has given up."""
+    for _, step in chain_of(campaign):
+        facts = step.parent.facts
+        has_work = facts.growing or any(facts.counts[: TaskState.ABANDONED])
+        if facts.phase == Phase.CANCELLED and has_work:
+            return step.parent
+    return None
 
 
 def has_lost_a_folder(member: Campaign) -> bool:
@@ -42,8 +73,9 @@ def through(
     """Of these tasks of the first step's parent: which have got through the last step, and which
     have any part in its outputs.
 
-    An output that no task reads is through only if its step has taken all that it will. `counts`
-    judges the last step's outputs, which otherwise need only be within reach.
+    An output that no task reads is through only if its step has taken all that it will, and it has
+    not `dropped_out`. `counts` judges the last step's outputs, which otherwise need only be within
+    reach.
     """
     (campaign, step), rest = chain[0], chain[1:]
     read, tasks, runs = step.readers_of(keys)
@@ -58,6 +90,8 @@ def through(
     complete = not campaign.facts.growing and campaign.facts.phase != Phase.CANCELLED
     passed = np.full(len(keys), complete)
     passed &= step.parent.versions.states(keys) == TaskState.COMMITTED
+    if step.dissolved and required_patterns(campaign):
+        passed &= ~step.are_released(keys)
     passed[read] = ~any_in_runs(~done, runs)
     read[read] = any_in_runs(used, runs)
     return passed, read
@@ -67,7 +101,7 @@ def replaced(
     catalog: Catalog, campaign: Campaign, rows: Ints, counts: Counts | None = None
 ) -> Flags:
     """Which of these superseded outputs of dissolved tasks nothing would be lost with. An input
-    that now has no file for the step is such a loss, unless the output was condemned.
+    that now has no file for the step is such a loss.
     """
     chain = chain_of(campaign)
     keys, places = chain[-1][1].key.values[rows], np.arange(len(rows))
@@ -76,9 +110,8 @@ def replaced(
         places = np.repeat(places, runs)
     keys, at = np.unique(keys, return_inverse=True)
     passed, used = through(catalog, chain, keys, counts)
-    condemned = campaign.flags[rows] & np.uint8(TaskFlag.CONDEMNED) > 0
     whole = np.ones(len(rows), np.bool_)
-    whole[places[~(passed[at] & (used[at] | condemned[places]))]] = False
+    whole[places[~(passed & used)[at]]] = False
     return whole
 
 

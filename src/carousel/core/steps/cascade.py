@@ -22,10 +22,12 @@ from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE, Column, Ints, any_in_runs
 from carousel.core.catalog.ties import head_of
 from carousel.core.context import Context
+from carousel.core.portions import IN_ARRAYS
 
 Marks = dict[Campaign, NDArray[np.bool_]]  # by root, for each key: its output is to be superseded
 Seeds = Iterable[tuple[Campaign, Ints]]  # roots, and keys of theirs
 SLICE = 2**19  # outputs: about a tenth of a second of the loop
+SLICE_PAIRS = 2 * SLICE * IN_ARRAYS  # what a slice costs of a turn's `Allowance`
 
 
 def source_of(campaign: Campaign) -> Campaign:
@@ -89,17 +91,7 @@ def reopened(step: Campaign, keys: Ints) -> Ints:
     return np.asarray(keys[again & (step.state[rows] <= TaskState.DEFERRED)])
 
 
-def in_turns(work: Iterable[int]) -> Iterator[None]:
-    """`work` tells how many outputs it is about to deal with. Yields when a turn has had enough."""
-    done = 0
-    for outputs in work:
-        if done and done + outputs > SLICE:
-            done = 0
-            yield
-        done += outputs
-
-
-def reach(context: Context, seeds: Seeds, marks: Marks, head: Campaign) -> Iterator[int]:
+def reach(context: Context, seeds: Seeds, marks: Marks, head: Campaign) -> Iterator[float]:
     """Fill in `marks`, and change nothing. Steps may form and commit tasks between slices.
 
     A redo that was cancelled, or lost its leader, has left tasks open whose inputs it never had
@@ -118,17 +110,7 @@ def reach(context: Context, seeds: Seeds, marks: Marks, head: Campaign) -> Itera
         waiting += _readers(root, keys)
 
 
-def made_from(seeds: Seeds, marks: Marks) -> Iterator[int]:
-    """Mark these outputs, and all that were made from them."""
-    waiting = list(seeds)
-    for root, keys in _slices(waiting):
-        yield _weight(root, keys)
-        waiting += _readers(root, _mark(root, keys, marks))
-
-
-def supersede(
-    context: Context, seeds: Seeds, by: str, bad: Marks, remakes: bool = True
-) -> Iterator[int]:
+def supersede(context: Context, seeds: Seeds, by: str, remakes: bool = True) -> Iterator[float]:
     """Do to the steps what a redo of these outputs means. They must start no task meanwhile.
 
     Steps have gone on since the seeds were found, so their share is worked out again. Outputs of a
@@ -148,9 +130,7 @@ def supersede(
         if root.step:
             for start in range(0, len(marks[root]), SLICE):
                 keys = start + np.flatnonzero(marks[root][start : start + SLICE])
-                yield len(keys)
-                if root in bad:
-                    _condemn(context, root, root.step, keys, bad[root])
+                yield len(keys) * SLICE_PAIRS / SLICE
                 _repeat(context, root, root.step, keys, by)
 
 
@@ -187,8 +167,8 @@ def _slices(waiting: list[tuple[Campaign, Ints]]) -> Iterator[tuple[Campaign, In
             yield root, keys
 
 
-def _weight(root: Campaign, keys: Ints) -> int:
-    return len(keys) * SLICE // _slice_of(root)
+def _weight(root: Campaign, keys: Ints) -> float:
+    return len(keys) * SLICE_PAIRS / _slice_of(root)
 
 
 def _mark(root: Campaign, keys: Ints, marks: Marks) -> Ints:
@@ -217,12 +197,6 @@ def _slice_of(root: Campaign) -> int:
 def _distinct(keys: Ints) -> Ints:
     keys = np.sort(keys, kind="stable")  # which is quick, as they are nearly in order
     return keys[np.diff(keys, prepend=-1) > 0]
-
-
-def _condemn(context: Context, campaign: Campaign, step: Step, keys: Ints, bad: Ints) -> None:
-    rows = step.row.values[keys[extended(bad, step.keys)[keys]]]
-    if len(rows := rows[campaign.state[rows] == TaskState.COMMITTED]):
-        context.record(r.OutputsFlagged(context.now, campaign.id, r.pack(rows), TaskFlag.CONDEMNED))
 
 
 def _repeat(context: Context, campaign: Campaign, step: Step, keys: Ints, by: str) -> None:

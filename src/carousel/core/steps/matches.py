@@ -10,6 +10,7 @@ import numpy as np
 
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.succession import required_patterns
 from carousel.core.context import Context
 from carousel.core.interface import Commit
 from carousel.core.steps.listings import BATCH_FILES, BATCH_OUTPUTS, Listings
@@ -30,8 +31,7 @@ class Matches:
         """A step in which no pattern matches ends with no task, so one pattern needs no search."""
         reading = self._selection.reading
         is_checked = self._campaign.facts.declared.strict_inputs and len(set(reading.files)) > 1
-        required = sorted(set(reading.files).difference(reading.optional_files))
-        self._unmatched = Unmatched(required if is_checked else ())
+        self._unmatched = Unmatched(required_patterns(self._campaign) if is_checked else ())
         self._has_files = False  # some pattern has matched
         self._cursor: int | None = 0  # the search's next key. Later commits are noted as they come
 

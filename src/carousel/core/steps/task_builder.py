@@ -8,6 +8,8 @@ Only tasks are durable. Each leader finds again the outputs that wait for others
 After a retry or a redo of the parent, a group of `group_by` can gain outputs when it has a task
 already. That task is then dissolved, so that one task reads the whole group as in a first run.
 If its owner had abandoned it, the new one is abandoned too.
+A whole group that lacks outputs which nobody has given up gets a deferred task, so that its
+result does not pass for the total.
 A group that an earlier release split is joined likewise, when its step next comes to its end.
 """
 
@@ -28,6 +30,7 @@ from carousel.core.catalog.files import parts_of
 from carousel.core.catalog.history import may_have_come_back
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.steps import COMPLETE, CUT, NONE, UNTOLD, Column, Ints, ranges
+from carousel.core.catalog.succession import cut_short, dropped_out
 from carousel.core.catalog.task_datasets import TaskDatasets
 from carousel.core.context import Context
 from carousel.core.plan.demand import distinct
@@ -375,6 +378,7 @@ class StepTaskBuilder:
             earlier = self._uncut_tasks(index, spans)
         fitting = self._weigh([span for span in spans if span.start in earlier], earlier)
         outgrown: list[int] = []
+        lacking = self._lacking(spans)
         for span in spans:
             tasks = earlier.get(span.start, [])
             abandoned = self._campaign.state[self._step.row.values[tasks]] == TaskState.ABANDONED
@@ -383,7 +387,10 @@ class StepTaskBuilder:
             elif tasks and self._groups[span].keys and not (fitting[span] or self.may_cut):
                 self._oversized[span] = None
             elif len(tasks) + bool(self._groups[span].keys) < 2 or not fitting[span]:
-                self._close(span, COMPLETE)
+                if span in lacking and self._groups[span].keys:
+                    self._hold_apart(span, lacking[span])
+                else:
+                    self._close(span, COMPLETE)
             elif abandoned.all():
                 self._join_abandoned(span, np.array(tasks))
             elif abandoned.any():
@@ -394,10 +401,33 @@ class StepTaskBuilder:
                 outgrown += tasks
         if outgrown:
             context, campaign, keys = self._context, self._campaign, np.sort(outgrown)
-            list(
-                cascade.supersede(context, [(campaign, keys)], "a larger group", {}, remakes=False)
-            )
+            list(cascade.supersede(context, [(campaign, keys)], "a larger group", remakes=False))
             self._dissolve(keys)
+
+    def _lacking(self, spans: list[Span]) -> dict[Span, str]:
+        """Return the groups that are to be read whole and cannot be, each with the cause."""
+        if self.may_cut or not spans:
+            return {}
+        if cancelled := cut_short(self._campaign):
+            return dict.fromkeys(spans, f"since {cancelled.name} was cancelled")
+        found: dict[Span, str] = {}
+        builder: StepTaskBuilder | None = self
+        while builder:
+            if len(keys := builder.dropped_out()):
+                parent, group_by = builder._step.parent, self._selection.group_by
+                firsts = _labels(self._datasets, parent, keys, group_by)
+                why = (
+                    f"since outputs of {parent.name} now have no file for {builder._campaign.name}"
+                )
+                lack = np.isin([span.start for span in spans], firsts)
+                found |= dict.fromkeys(compress(spans, lack), why)
+            builder = builder._above
+        return found
+
+    def dropped_out(self) -> Ints:
+        """Return the parent's outputs that the step once read, and now finds no file in."""
+        keys = dropped_out(self._campaign)
+        return keys[self.passed_among(keys)] if self._campaign.facts.growing else keys
 
     def _dissolve(self, tasks: Ints) -> None:
         why = f"their groups have gained outputs of {self._step.parent.name}"
@@ -416,7 +446,7 @@ class StepTaskBuilder:
         self._close_as(span, TaskState.ABANDONED, why)
 
     def _hold_apart(self, span: Span, why: str) -> None:
-        """The group can only have a second task, which runs if its owner asks for it."""
+        """The group's task can read only a part of it, and so runs only if its owner asks."""
         self._close_as(span, TaskState.DEFERRED, f"each has only a part of its group, {why}")
 
     def _close_as(self, span: Span, state: TaskState, why: str) -> None:

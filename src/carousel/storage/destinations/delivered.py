@@ -6,6 +6,7 @@ too slow for an order's time limit.
 
 import asyncio
 import contextlib
+import hashlib
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -46,6 +47,7 @@ async def find(work: Work, order: m.FindOutputs) -> m.OrderDone:
 async def read_back(work: Work, order: m.ReadBackOutputs, outputs: Outputs) -> m.OrderDone:
     """Store each output whose files can be read and give its checksum."""
     answer = m.OrderDone(order.token)
+    only_checked = set(order.only_checked)
     sums = {it.key: sha256 for it, sha256 in zip(order.delivery_items, order.sha256s, strict=True)}
 
     async def pour(sources: list[tuple[str, str]], sink: streams.Sink) -> int:
@@ -68,6 +70,9 @@ async def read_back(work: Work, order: m.ReadBackOutputs, outputs: Outputs) -> m
             return False
         if sources is None:
             return False
+        if delivery_item.key.attempt in only_checked:
+            await pour(sources, (digest := hashlib.sha256()).update)
+            return digest.digest() == sums[delivery_item.key]
         with contextlib.suppress(Corrupt):
             if (size := sum(it.size for it in delivery_item.files)) > SMALL_BYTES:
                 await outputs.receive(

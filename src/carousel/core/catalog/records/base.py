@@ -59,8 +59,9 @@ class TaskFlag(IntFlag):
     DELIVERED = 2
     DROPPED = 4  # no longer kept on the storage nodes: delivered, or else DELETED
     DELETED = 8  # by its owner
-    HANDED_ON = 16  # never committed by a cancelled redo, and taken over by a later one
-    CONDEMNED = 16  # of a step, which hands none on: superseded as bad, and not just made again
+    # Never committed by a cancelled redo, and taken over by a later one. Stored catalogs also have
+    # it on a step's superseded outputs, where it has no effect.
+    HANDED_ON = 16
     DISSOLVED = 32  # by the Cause of that name
     RIDES = 32  # of a campaign that reads tape, which dissolves none: see core/steps/early_tasks.py
     KEPT = 64  # it was owed to a destination that was removed, so it is no intermediate

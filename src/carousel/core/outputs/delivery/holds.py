@@ -1,8 +1,9 @@
 """Keeps successors on the storage nodes while `collect` removes the outputs that they replace.
 
-A removal is decided only while two nodes have checked copies of the successors, and the decision
-is final. The copies stay until the removal has been answered, and the successors have then been
-seen at their places or delivered again. So a removal may land at any time.
+A removal is decided only while two nodes have checked copies of the successors, and once their
+delivered files have been read through. The decision is final. The copies stay until the removal has
+been answered, and the successors have then been seen at their places or delivered again. So a
+removal may land at any time.
 See journal/collect-holds-successors.md.
 """
 
@@ -123,6 +124,13 @@ class Holds:
         waiting = (it for it in self._of_family(campaign) if len(it.to_look_for(campaign)))
         return max((it.look_outages.get(campaign, "") for it in waiting), default="")
 
+    def read_through(self, campaign: Campaign) -> Tasks:
+        """Return the outputs whose delivered files were sound for a hold that has not ended."""
+        none = r.unpack(b"")
+        return np.concatenate(
+            [none, *(it.sound.get(campaign, none) for it in self._by_id.values())]
+        )
+
     def _of_family(self, campaign: Campaign) -> Iterator["Hold"]:
         return (self._by_id[number] for number in campaign.root.facts.holds)
 
@@ -148,6 +156,7 @@ class Hold:
         self._missed = defaultdict[Campaign, list[int]](list)  # by a look since the removal
         self._owed_again = defaultdict[Campaign, list[int]](list)  # those of them that stood
         self._ledger_trouble = ""
+        self.sound: Successors = {}  # whose delivered files have been read through
         self.look_outages: dict[Campaign, str] = {}
         self.incoming_bytes = 0.0  # of the successors that it is reading back, for one copy
 
@@ -242,13 +251,41 @@ class Hold:
         for successor, rows in successors.items():
             context.record(r.SuccessorsHeld(context.now, successor.id, self._id, r.pack(rows)))
         for successor, rows in successors.items():
+            unread = np.setdiff1d(rows, self._copies.bare(successor, rows))  # `get` reads the rest
             self._release(successor, (yield from self._copies.get(successor, rows, wanted)))
+            if counts is _is_for_a_place:
+                yield from self._check_delivered(successor, unread, wanted)
         self.incoming_bytes = 0
         if not wanted():
             return tasks[:0], tasks[:0]
         self._is_checked = True
         safe = succeeded(context.catalog, campaign, tasks, is_checked)
         return tasks[safe], tasks[~safe]
+
+    def _check_delivered(
+        self, successor: Campaign, rows: Tasks, wanted: Callable[[], bool]
+    ) -> Routine[None]:
+        """A successor whose file is missing or damaged is owed again, and counts only once it has
+        been delivered. A damaged file is in the way of that, which raises an alarm.
+        """
+        context, rows = self._context, np.intersect1d(rows, self._held(successor))
+        delivered = np.setdiff1d(
+            rows[is_delivered(successor, rows)], self._holds.read_through(successor)
+        )
+        unsound = yield from self._copies.unsound_at_destination(successor, delivered, wanted)
+        standing = unsound[successor.state[unsound] == COMMITTED]
+        if len(standing) and successor.destination and wanted():
+            undropped = undrop(context.now, successor, standing)
+            for record in undropped + deliver_missing(context.now, successor, standing):
+                context.record(record)
+            for tries in count():
+                yield pause(context, context.durations.delivery_outage.after(tries))
+                is_due = successor.destination and owed(successor, standing).any()
+                if not (is_due and wanted()) or context.is_refused(successor):
+                    break
+            unsound = np.setdiff1d(unsound, standing[is_delivered(successor, standing)])
+        self._release(successor, unsound)
+        self.sound[successor] = (held := self._held(successor))[is_delivered(successor, held)]
 
     def _finish(self) -> Routine[None]:
         context = self._context

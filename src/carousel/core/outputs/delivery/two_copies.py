@@ -67,6 +67,27 @@ class TwoCopies:
         self.outage = ""
         return np.union1d(lacking, tasks)
 
+    def unsound_at_destination(
+        self, campaign: Campaign, tasks: Tasks, wanted: Callable[[], bool]
+    ) -> Routine[Tasks]:
+        """Have these delivered outputs read through there. Return those that are missing or
+        damaged. The answer counts only if they are still `wanted` then.
+        """
+        durations, unsound = self._context.durations, tasks[:0]
+        for tries in count():
+            if not (len(tasks) and campaign.destination and wanted()):
+                break
+            sighting = yield partial(self._read_back, campaign, tasks)
+            self.outage = sighting.trouble
+            undecided = ~sighting.seen & (sighting.put_off | bool(sighting.trouble))
+            unsound = np.union1d(unsound, tasks[~(sighting.seen | undecided)])
+            if len(tasks := tasks[undecided]):
+                is_recall = sighting.put_off.any()
+                pauses = durations.delivery_archive if is_recall else durations.delivery_outage
+                yield pause(self._context, pauses.after(tries))
+        self.outage = ""
+        return np.union1d(unsound, tasks)
+
     def have_saved(self, successors: dict[Campaign, Tasks]) -> Routine[bool]:
         """Tell whether each holder has on its disk the holds that it has been told to save."""
         context = self._context
