@@ -384,7 +384,7 @@ async def test_a_slow_source_is_waited_for_and_a_silent_sender_is_not(rig, monke
 
 
 async def test_downloads_past_the_limit_wait_their_turn(tmp_path, monkeypatch):
-    monkeypatch.setattr(stream_server, "MAX_DOWNLOADS", 2)
+    monkeypatch.setattr("carousel.storage.download_turns.MAX_DOWNLOADS", 2)
     monkeypatch.setattr(stream_server, "SIGN_OF_LIFE_S", 0.001)
     async with rig_of(make_site(tmp_path / "cluster", storage=2)) as rig:
         await rig.tape.deliver(read_of(1, LARGE), LARGE)

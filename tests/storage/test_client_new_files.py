@@ -22,7 +22,7 @@ WANTED = input_of(1, DATA)
 
 @pytest.fixture(params=["plain", "tls", "open"])
 async def rig(tmp_path, monkeypatch, request):
-    monkeypatch.setattr(stream_server, "MAX_DOWNLOADS", 2)
+    monkeypatch.setattr("carousel.storage.download_turns.MAX_DOWNLOADS", 2)
     monkeypatch.setattr(stream_server, "SIGN_OF_LIFE_S", 0.001)
     site = make_site(tmp_path / "cluster", storage=2, tls=request.param != "plain")
     networks = ["127.0.0.0/8"] * (request.param == "open")

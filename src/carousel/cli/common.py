@@ -11,6 +11,7 @@ import msgspec
 import typer
 
 from carousel import errors
+from carousel.common import units
 
 if TYPE_CHECKING:
     from carousel.client import Client
@@ -94,10 +95,7 @@ def connect(cluster: Path) -> "Client":
 
 
 def plain(text: str) -> str:
-    """Spell out control characters, so that a name or a log cannot drive the terminal."""
-    return "".join(
-        char if char.isprintable() or char in "\n\t" else ascii(char)[1:-1] for char in text
-    )
+    return units.spelled_out(text, keeping="\n\t")
 
 
 def say(text: str = "") -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from carousel.cli.common import table
-from carousel.common.units import count, duration, moment, size
+from carousel.common.units import count, duration, moment, size, spelled_out
 from carousel.protocol import excuses, shell
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.api import Audit, CampaignDetail, Counters, FailureGroup, Moment, Story
@@ -312,7 +312,7 @@ def ending(now: CampaignStatus) -> str:
 def _history(moments: Sequence[Moment]) -> str:
     lines = [
         f"{moment(event.at)}  {event.what}"
-        + f" ({': '.join(filter(None, (event.who, event.reason)))})" * bool(event.who)
+        + spelled_out(f" ({': '.join(filter(None, (event.who, event.reason)))})") * bool(event.who)
         for event in moments
     ]
     return "\n".join(line.replace("\n", "\n    | ") for line in lines)

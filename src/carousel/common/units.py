@@ -96,3 +96,10 @@ def duration(seconds: float) -> str:
 def moment(at: float) -> str:
     """A Unix time, in UTC."""
     return f"{datetime.fromtimestamp(min(at, _LAST_MOMENT), UTC):%Y-%m-%d %H:%M:%S}Z"
+
+
+def spelled_out(text: str, keeping: str = "") -> str:
+    """Spell out control characters, so that a user's text can neither drive a terminal nor pass
+    for a line of ours.
+    """
+    return "".join(it if it.isprintable() or it in keeping else ascii(it)[1:-1] for it in text)

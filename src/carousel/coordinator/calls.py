@@ -51,10 +51,11 @@ def sign(
     """
 
     def require_right() -> None:
-        tokens = leading.catalog.site.people.tokens
-        token = tokens.get(security.digest(http.token_of(request)))
-        if token and token.revoked_at is not None:
-            raise Forbidden(f"the token of {token.name} has been revoked")
+        if person := request[http.IDENTITY].person:  # the catalog forgets sign-ins that have ended
+            tokens = leading.catalog.site.people.tokens
+            token = tokens.get(security.digest(http.token_of(request)))
+            if token is None or token.revoked_at is not None:
+                raise Forbidden(f"the token of {person} has been revoked")
         if _is_plain(request):  # it has no other way to take a request back
             Caller(request).require_present()
         check()

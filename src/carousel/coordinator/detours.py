@@ -16,6 +16,7 @@ from carousel.net.forward import forward
 from carousel.net.relay import Relay
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.storage import StorageHello
+from carousel.protocol.tape import TapeHello
 
 REMEMBERED_S = 10  # a client's request
 MAX_NAMED = 5
@@ -45,7 +46,7 @@ def alarm(name: str, leader: Leader, client_at: float) -> Alarm | None:
         for kind, names in (("worker", hosts), ("storage node", nodes))
         if names
     ]
-    who += ["the tape service"] * any(not isinstance(h, StorageHello) for h in hellos)
+    who += ["the tape service"] * any(isinstance(hello, TapeHello) for hello in hellos)
     who += ["clients"] * (time.monotonic() < client_at + REMEMBERED_S)
     if not who:
         return None

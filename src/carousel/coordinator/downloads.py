@@ -4,20 +4,28 @@ A download is a campaign whose one worker is its owner's client. Its tasks commi
 """
 
 import asyncio
+import hashlib
 import time
 from collections.abc import Callable
 from typing import NoReturn
 
+from msgspec.structs import replace
+
+from carousel.common.units import spelled_out
 from carousel.coordinator.context import LeaderContext
 from carousel.core.catalog.state import Catalog
-from carousel.errors import BadInput, Forbidden
+from carousel.core.catalog.ties import download_of
+from carousel.errors import BadInput, Forbidden, TooLarge, Unavailable
 from carousel.net.security import Identity
 from carousel.protocol import commands as c
 from carousel.protocol.base import Message
-from carousel.protocol.worker import LEASE_POOL, Ended, Held, Report, Result, WorkerHello
+from carousel.protocol.worker import LEASE_POOL, Ended, Held, Report, Resources, Result, WorkerHello
 
 LOOK_EVERY_S = 1
 MAX_SLOTS = 1_000
+MAX_ATTEMPTS = 4 * MAX_SLOTS  # running, waiting for a slot, or awaiting a verdict
+MAX_TEXT = 200  # characters
+_OF_NOTHING = hashlib.sha256().digest()
 
 
 class ClientLink:
@@ -29,32 +37,65 @@ class ClientLink:
         self._campaign = -1
 
     def screen(self, messages: list[Message]) -> list[Message]:
-        """Return the messages for the core. Complaints of nodes are left out: a person's network
-        says nothing about the cluster's health.
-        """
-        identity = self._identify()
-        for message in messages:
-            attempts: list[Held | Result | Ended] = []
-            if isinstance(message, WorkerHello):
-                self._greet(message, identity)
-                attempts += message.attempts
-            elif isinstance(message, Report):
-                attempts += message.results + message.ended
-            if any(attempt.campaign != self._campaign for attempt in attempts):
-                raise Forbidden("this link may report only on the tasks of its own download")
-        return [message for message in messages if isinstance(message, WorkerHello | Report)]
+        """Return messages for the core, made anew from bounded fields of the caller's.
 
-    def _greet(self, hello: WorkerHello, identity: Identity) -> None:
+        Complaints of nodes are left out: a person's network says nothing about the cluster.
+        """
+        try:
+            identity = self._identify()
+        except Forbidden as ended:  # the caller's folder may have a later sign-in
+            raise Unavailable(f"{ended}; the link must be opened anew") from None
+        hellos = [self._hello(it, identity) for it in messages if isinstance(it, WorkerHello)]
+        reports = [it for it in messages if isinstance(it, Report)]
+        rows: list[Held | Result | Ended] = [it for hello in hellos for it in hello.attempts]
+        held = len(rows)
+        for report in reports:
+            rows += [*report.results, *report.ended]
+        news = len(rows) - held, sum(len(it.started) for it in reports), len(reports)
+        if len(hellos) > 1 or max(held, *news) > MAX_ATTEMPTS:
+            raise TooLarge(f"a download holds {MAX_ATTEMPTS:,} attempts at most, and greets once")
+        if any(it.campaign != self._campaign for it in rows):
+            raise Forbidden("this link may report only on the tasks of its own download")
+        return [*hellos, *map(_report, reports)]
+
+    def _hello(self, hello: WorkerHello, identity: Identity) -> WorkerHello:
         catalog, name = self._catalog, hello.pool.removeprefix(LEASE_POOL)
-        known = name != hello.pool and name in catalog.campaign_ids
-        if not (known and c.is_download((campaign := catalog.campaign(name)).spec.command)):
-            raise Forbidden(f"{hello.pool} is no download's pool, so it takes the worker's token")
+        if not (campaign := download_of(catalog, hello.pool)):
+            pool = _short(hello.pool)
+            raise Forbidden(f"{pool} is no download's pool, so it takes the worker's token")
         if identity.role != "operator" and catalog.owner_of(campaign) != identity.person:
             raise Forbidden(f"the download {name} does not belong to {identity.person}")
         self._campaign = campaign.id
         # With names of its own, it cannot displace a worker or get a worker's host blamed.
-        hello.worker, hello.host = f"{name}:{hello.worker}", f"{name}@{hello.host}"
-        hello.slots = min(hello.slots, MAX_SLOTS)
+        return WorkerHello(
+            f"{name}:{_short(hello.worker)}",
+            f"{name}@{_short(hello.host)}",
+            hello.pool,
+            min(hello.slots, MAX_SLOTS),
+            Resources(),
+            hello.attempts,
+            draining=hello.draining,
+            connection=hello.connection,
+            is_new=hello.is_new,
+            release=_short(hello.release),
+        )
+
+
+def _report(report: Report) -> Report:
+    """A download's results have no output, and it has no log."""
+    results = [
+        Result(it.attempt, it.campaign, it.task, it.revision, it.seconds, 0, _OF_NOTHING, [], [])
+        for it in report.results
+    ]
+    ended = [
+        replace(it, cause=_short(it.cause), log_tail=_short(it.log_tail)) for it in report.ended
+    ]
+    extra = min(report.extra, MAX_SLOTS)
+    return Report(report.started, results, ended, report.draining, extra=extra)
+
+
+def _short(text: str) -> str:
+    return spelled_out(text[:MAX_TEXT])
 
 
 def check_submission(catalog: Catalog, spec: c.CampaignSpec) -> None:

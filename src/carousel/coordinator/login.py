@@ -170,11 +170,7 @@ async def session(leading: LeaderContext, request: web.Request) -> Session:
 
 
 async def end_expired(leader: Leader) -> NoReturn:
-    def end(now: float) -> None:
-        for record in logins.expired(leader.catalog, now):
-            leader.engine.at(now).context.record(record)
-
     while True:
         await asyncio.sleep(EXPIRE_EVERY_S)
         if logins.expired(leader.catalog, leader.now()):
-            leader.feed(end)
+            leader.feed(lambda now: leader.engine.at(now).tokens.end_expired())

@@ -21,6 +21,7 @@ from carousel.protocol.relay import Coordinators
 log = logging.getLogger(__name__)
 
 MAX_PEERS = 20_000
+MAX_SCREENED_BYTES = 2**21  # of a frame from a person's client
 
 Screen = Callable[[list[Message]], list[Message]]
 
@@ -60,7 +61,8 @@ class LinkServer(ABC):
             raise Unavailable("this coordinator takes no links at the moment")
         if len(self._connections) >= MAX_PEERS:
             raise Unavailable(f"this coordinator has its limit of {MAX_PEERS} connections")
-        socket = http.WebSocket(max_msg_size=wire.MAX_FRAME_BYTES, compress=False)
+        most_bytes = MAX_SCREENED_BYTES if screen else wire.MAX_FRAME_BYTES
+        socket = http.WebSocket(max_msg_size=most_bytes, compress=False)
         if not socket.can_prepare(request) or request.transport is None:
             return web.json_response(body=msgspec.json.encode(self._welcome()))
         self._ticker = self._ticker or asyncio.create_task(self._tick())

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from carousel.common.units import spelled_out
 from carousel.protocol.alarm_guides import GUIDES, URGENCY, Severity
 
 AlarmKind = str  # a key of GUIDES
@@ -31,7 +32,7 @@ class Alarm(msgspec.Struct, frozen=True):
     @property
     def text(self) -> str:
         helps = " or ".join(f"`{command}`" for command in self.commands)
-        return f"{self.message}. Try {helps}" if helps else self.message
+        return spelled_out(f"{self.message}. Try {helps}" if helps else self.message)
 
     @property
     def urgency(self) -> str:

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from carousel.common.units import moment
+from carousel.common.units import moment, spelled_out
 from carousel.protocol.alarms import CAMPAIGN_KINDS, Alarm
 from carousel.protocol.tape import MAIN
 
@@ -62,7 +62,7 @@ class Stop(View, kw_only=True):
     @property
     def text(self) -> str:
         said = f"{self.who} {self.what} at {moment(self.at)}"
-        return f'{said} ("{self.reason}")' if self.reason else said
+        return spelled_out(f'{said} ("{self.reason}")' if self.reason else said)
 
 
 class Why(View, kw_only=True):

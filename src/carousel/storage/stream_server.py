@@ -19,11 +19,13 @@ from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
 from carousel.net import steps
 from carousel.net.line import Broken
 from carousel.net.open_data import TrustedNetworks
+from carousel.net.security import PERSONAL_PREFIX
 from carousel.net.steps import Outcome, Step
 from carousel.net.transfer_pool import TransferPool
 from carousel.net.xxh3 import Xxh3
 from carousel.storage.batch_streams import BatchServer
 from carousel.storage.buffer import Buffer
+from carousel.storage.download_turns import DownloadTurns
 from carousel.storage.meter import Meter
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
@@ -36,7 +38,6 @@ Get = wire.GetCopy | wire.GetOutput
 
 OPENING_S = 10.0
 SIGN_OF_LIFE_S = 5.0
-MAX_DOWNLOADS = 128  # at once; more wait their turn, and take no thread meanwhile
 MAX_ATTENDED = 512  # connections; with more, no thread waits for its next request
 
 _SIGN_OF_LIFE = steps.send(framed(wire.Reply(busy=True)))
@@ -78,7 +79,7 @@ class StreamServer:
         self._batches = BatchServer(buffer, outputs)
         self._loop = asyncio.get_running_loop()
         self._receipt = steps.send(framed(receipt))
-        self._downloads = asyncio.Semaphore(MAX_DOWNLOADS)
+        self._downloads = DownloadTurns()
         self._attended: set[Pipe] = set()  # connections with a thread
         self._carrying: set[Pipe] = set()  # with a request that has no last reply yet
         self._awaited: set[_Verdict] = set()
@@ -111,13 +112,16 @@ class StreamServer:
     async def _attend(self, pipe: Pipe) -> None:
         space = space_for_a_frame()
         listen = steps.frame(space, if_soon=True)
+        person: str | None = None  # the latest request's token, if that is a person's
 
         async def next_after(*last: Step) -> wire.StreamRequest | None:
+            nonlocal person
             self._carrying.discard(pipe)
             if not (last and (await self._run(pipe, *last)).size):
                 return None
             self._carrying.add(pipe)
             pipe.line.may_open = (opening := message_in(space, wire.Opening)).may_open
+            person = opening.token if opening.token.startswith(PERSONAL_PREFIX) else None
             return self._vetting.request_in(opening)
 
         async with asyncio.timeout(OPENING_S):
@@ -125,7 +129,7 @@ class StreamServer:
         self._attended.add(pipe)
         with self._meter.counting(pipe.line.connection):
             while request and not isinstance(request, wire.Lap):
-                last = [self._receipt] if await self._serve(pipe, request) else []
+                last = [self._receipt] if await self._serve(pipe, request, person) else []
                 pipe.line.open_with(b"")
                 if len(self._attended) <= MAX_ATTENDED:
                     last.append(listen)
@@ -144,7 +148,7 @@ class StreamServer:
             pipe.line.shut(SHUT_WR)  # or a reply could pass for the rest of a short file
         return outcome
 
-    async def _serve(self, pipe: Pipe, request: wire.StreamRequest) -> bool:
+    async def _serve(self, pipe: Pipe, request: wire.StreamRequest, person: str | None) -> bool:
         """Serve a request, and say whether a receipt is due."""
         if isinstance(request, wire.PutOutput):
             await self._store(pipe, request)
@@ -154,7 +158,7 @@ class StreamServer:
             await self._batches.send_copies(partial(self._run, pipe), request)
             return False
         elif isinstance(request, Get):
-            await self._download(pipe, request)
+            await self._download(pipe, request, person)
             return False
         elif isinstance(request, wire.FindCopy):
             await self._find(pipe, request.copy)
@@ -228,17 +232,14 @@ class StreamServer:
             with self._buffer.reading(copy) as file:
                 await self._run(pipe, tell(str(file.name)))
 
-    async def _download(self, pipe: Pipe, request: Get) -> None:
+    async def _download(self, pipe: Pipe, request: Get, person: str | None) -> None:
         if isinstance(request, wire.GetCopy) and (came := self._buffer.coming_mirror(request.copy)):
             await self._busy(pipe, came.wait())
-        await self._turn(pipe)
-        try:
+        async with self._downloads.turn(person, partial(self._busy, pipe)):
             if isinstance(request, wire.GetCopy):
                 sent = await self._send_copy(pipe, request)
             else:
                 sent = await self._send_output(pipe, request)
-        finally:
-            self._downloads.release()
         if sent.error:
             await self._doubt(request)
 
@@ -287,18 +288,6 @@ class StreamServer:
         await self._await(pipe, written)
         await self._run(pipe, self._receipt)
         await pipe.run(run)
-
-    async def _turn(self, pipe: Pipe) -> None:
-        if not self._downloads.locked():
-            await self._downloads.acquire()
-            return
-        turn = asyncio.create_task(self._downloads.acquire())
-        try:
-            await self._busy(pipe, turn)
-        except (Unavailable, asyncio.CancelledError):
-            if turn.done() and not turn.cancelled():
-                self._downloads.release()
-            raise
 
 
 def _sending(request: Get, head: wire.Reply) -> Step:

@@ -51,6 +51,14 @@ class People(msgspec.Struct):
     def valid(self) -> dict[str, Token]:
         return {key: token for key, token in self.tokens.items() if token.revoked_at is None}
 
+    def is_anothers(self, name: str, subject: str) -> bool:
+        """Say whether this account may not take the name, which stays with whoever first had it.
+
+        An operator's tokens have no `subject`.
+        """
+        namesakes = (it for it in self.tokens.values() if it.name.lower() == name.lower())
+        return any((it.name, it.subject) != (name, subject) for it in namesakes if it.holds_name)
+
     def apply(self, record: PeopleRecord) -> None:
         match record:
             case r.TokenIssued():

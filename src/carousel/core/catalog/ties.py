@@ -4,6 +4,8 @@ from collections.abc import Iterator
 
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
+from carousel.protocol.commands import is_download
+from carousel.protocol.worker import LEASE_POOL
 
 
 def head_of(campaign: Campaign) -> Campaign:
@@ -39,3 +41,10 @@ def gains_if_it_yields(catalog: Catalog, waiter: Campaign, holder: Campaign) -> 
     while followed is not holder and followed.step and followed.step.raw:
         followed = followed.step.parent
     return followed is not holder and not read_together(catalog, waiter, holder)
+
+
+def download_of(catalog: Catalog, pool: str) -> Campaign | None:
+    """Return the request of `carousel get` whose client is this pool's worker, if it is one's."""
+    name = pool.removeprefix(LEASE_POOL)
+    campaign = catalog.campaign(name) if name != pool and name in catalog.campaign_ids else None
+    return campaign if campaign and is_download(campaign.spec.command) else None

@@ -32,8 +32,7 @@ def sign_in(catalog: Catalog, now: float, it: SignIn) -> tuple[str, list[r.Recor
             f"{it.name!r} cannot be a person's name here. An operator can choose another "
             "`name_claim` in [login]"
         )
-    namesakes = [x for x in people.tokens.values() if x.name.lower() == it.name.lower()]
-    if any((x.name, x.subject) != (it.name, it.subject) for x in namesakes if x.holds_name):
+    if people.is_anothers(it.name, it.subject):
         raise Forbidden(
             f"the name {it.name} belongs to another account, or to a token that an operator made. "
             f"If that is you, an operator can give `carousel token revoke {it.name}`"
@@ -41,10 +40,9 @@ def sign_in(catalog: Catalog, now: float, it: SignIn) -> tuple[str, list[r.Recor
     if it.group:
         catalog.site.groups.require(it.group)
     valid = people.valid()
-    own = [key for key, token in valid.items() if token.name == it.name]
-    has_same_rights = all(valid[key].role == it.role for key in own) and (
-        people.groups.get(it.name, "") == (it.group or "")
-    )
+    own = [key for key, token in valid.items() if token.subject == it.subject]
+    is_same = all((valid[key].name, valid[key].role) == (it.name, it.role) for key in own)
+    has_same_rights = is_same and people.groups.get(it.name, "") == (it.group or "")
     ended = own[: 1 - MAX_SESSIONS_OF_ONE] if has_same_rights else own
     if sum(bool(token.subject) for token in valid.values()) - len(ended) >= MAX_SESSIONS:
         raise TooLarge(f"{MAX_SESSIONS:,} sign-ins are valid, which is the limit: try again later")
@@ -53,7 +51,6 @@ def sign_in(catalog: Catalog, now: float, it: SignIn) -> tuple[str, list[r.Recor
     return f"{it.name} has signed in", [*revoked, issued]
 
 
-def expired(catalog: Catalog, now: float) -> list[r.Record]:
-    """Return the records that end the tokens whose time is over. Storage nodes go by those."""
-    valid = catalog.site.people.valid().items()
-    return [r.TokenRevoked(now, key, keeps_name=True) for key, it in valid if it.has_expired(now)]
+def expired(catalog: Catalog, now: float) -> list[str]:
+    """Return the digests of the tokens whose time is over, and that have yet to be ended."""
+    return [key for key, it in catalog.site.people.valid().items() if it.has_expired(now)]

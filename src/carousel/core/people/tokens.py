@@ -7,7 +7,7 @@ from carousel.core.catalog.campaign import Campaign
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.people.groups import check_priority
-from carousel.core.people.logins import ROLE_TOKENS, SignIn, sign_in
+from carousel.core.people.logins import ROLE_TOKENS, SignIn, expired, sign_in
 from carousel.errors import BadInput, Conflict, NotFound, TooLarge
 from carousel.protocol import commands as c
 from carousel.protocol.people import Person
@@ -47,7 +47,20 @@ class Tokens:
         return Readers(list(valid), [key for key, it in valid.items() if it.role != "reader"])
 
     def applied(self, record: r.Record) -> None:
-        if isinstance(record, r.TokenIssued | r.TokenRevoked) and (readers := self._readers()):
+        """Sign-ins end in numbers, or just before a new one. Either way the nodes are told once."""
+        is_revoked = isinstance(record, r.TokenRevoked) and not record.keeps_name
+        if is_revoked or isinstance(record, r.TokenIssued):
+            self._tell_nodes()
+
+    def end_expired(self) -> None:
+        """Record the end of each token whose time is over. Storage nodes go by the records."""
+        context = self._context
+        for key in expired(context.catalog, context.now):
+            context.record(r.TokenRevoked(context.now, key, keeps_name=True))
+        self._tell_nodes()
+
+    def _tell_nodes(self) -> None:
+        if readers := self._readers():
             for peer in self._context.node_at:
                 self._context.send(peer, readers)
 
@@ -94,6 +107,12 @@ class Tokens:
             return what, []
         if any(token.name.lower() == name.lower() for token in valid.values()):
             raise Conflict(f"{name} has a token: revoke it first. They will keep their campaigns")
+        if self._people.is_anothers(name, ""):
+            holder = next(it for it in self.people() if it.name.lower() == name.lower()).name
+            raise Conflict(
+                f"the name {holder} is taken, though its token has ended. To give the name and its "
+                f"campaigns to a new token, first give `carousel token revoke {holder}`"
+            )
         if sum(not token.subject for token in valid.values()) >= MAX_TOKENS:
             raise TooLarge(f"{MAX_TOKENS:,} tokens are valid, which is the limit: revoke one")
         return what, [r.TokenIssued(self._context.now, name, issue.role, issue.sha256, issue.group)]
