@@ -45,6 +45,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [start-gate](start-gate.md) | why etcd is never restarted on its old disk; witnesses |
 | [restores-and-rosters](restores-and-rosters.md) | a change of witnesses is handed over; one rule for a single coordinator; what a restore keeps |
 | [acceptance-after-a-restore](acceptance-after-a-restore.md) | Why a restore holds every campaign, and why `resume` does not end that |
+| [what-a-person-may-send](what-a-person-may-send.md) | Names go by account, and a client of `get` is no worker |
 | [link](link.md) | how nodes leave a silent leader. **Replaced**, for workers, by [herds](herds.md) |
 | [presence](presence.md) | judging a peer by its work, and carrying on without it |
 | [slow-nodes](slow-nodes.md) | telling a slow node from a busy one; a slow leader; a follower that callers cannot reach |

@@ -1168,3 +1168,12 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [explained-cure-accepts-withdrawn-outputs](explained-cure-accepts-withdrawn-outputs.md) | The printed cure of `redo_unfinished` called withdrawn outputs good |
 | [restore-delivers-what-was-stopped](restore-delivers-what-was-stopped.md) | A restored cluster at once delivered what had been stopped |
 | [restore-approves-the-old-command](restore-approves-the-old-command.md) | A restore did not name a trial's lost `amend` |
+| [token-create-takes-a-signed-in-name](token-create-takes-a-signed-in-name.md) | `token create` took the name of an expired sign-in |
+| [renamed-account-keeps-its-old-role](renamed-account-keeps-its-old-role.md) | A renamed account kept its old role |
+| [expired-sign-ins-cut-off-storage](expired-sign-ins-cut-off-storage.md) | Many expired sign-ins cut the storage nodes off |
+| [revoked-sign-in-finishes-its-request](revoked-sign-in-finishes-its-request.md) | A revoked sign-in finished its request |
+| [reason-forges-an-alarm](reason-forges-an-alarm.md) | A reason forged a line of `status` |
+| [owners-hello-hangs-every-leader](owners-hello-hangs-every-leader.md) | One hello of an owner hung every leader |
+| [get-ends-though-signed-in-again](get-ends-though-signed-in-again.md) | A `get` ended though its owner had signed in again |
+| [readers-slow-downloads-stop-all-tasks](readers-slow-downloads-stop-all-tasks.md) | A reader's slow downloads stopped all tasks with large inputs |
+| [killed-get-alarms-the-operators](killed-get-alarms-the-operators.md) | A killed `get` alarmed the operators, and a detoured one blamed the tape service |

@@ -1,9 +1,12 @@
 """What a person's client sends reaches the core only as bounded fields, and as text."""
 
+import math
+from unittest.mock import Mock
+
 import msgspec
 import pytest
 
-from carousel.coordinator import calls, downloads
+from carousel.coordinator import calls, detours, downloads
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
@@ -12,9 +15,10 @@ from carousel.net import http, security
 from carousel.net.security import Identity
 from carousel.protocol import worker as w
 from carousel.protocol.alarms import Alarm
-from carousel.protocol.commands import DOWNLOAD, CampaignSpec
+from carousel.protocol.commands import DOWNLOAD, EXTERNAL, CampaignSpec
 from carousel.protocol.status import Stop
 from tests.support.core import Harness, task_table
+from tests.support.scheduler import Site, each, tidy
 
 LONG = "x\n" * 100_000
 
@@ -91,3 +95,17 @@ def test_a_request_ends_with_its_sign_in_though_the_catalog_has_forgotten_that(m
     core.context.record(r.TokenIssued(2, "eve", "reader", "2" * 64, None, "account-1", 100))
     with pytest.raises(Forbidden, match="revoked"):
         signature.require_right()
+
+
+@pytest.mark.parametrize("command", [DOWNLOAD, EXTERNAL])
+def test_a_client_that_is_gone_or_detoured_raises_no_alarm_about_the_site(command):
+    site = Site(tidy(4))
+    site.submit("mine", each(range(4)), command=[command])
+    site.engine.receive(site.now, 999, [hello()])
+    site.wait(1)
+    site.engine.gone(site.now, 999)
+    site.wait(site.engine.context.durations.peer_alarm_s + 1)
+    kinds = [it.kind for it in site.status().alarm_details]
+    assert ("node_out_of_reach" in kinds) == (command == EXTERNAL)
+    leader = Mock(engine=site.engine, hub=Mock(detoured=lambda: [hello()]))
+    assert detours.alarm("c1", leader, -math.inf) is None

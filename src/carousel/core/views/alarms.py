@@ -9,6 +9,7 @@ from carousel.core.blocks.waits import Wait
 from carousel.core.catalog import account, doubts
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase
+from carousel.core.catalog.ties import download_of
 from carousel.core.context import Context
 from carousel.core.peers.absence import absence
 from carousel.core.recall.report import Cause
@@ -89,7 +90,8 @@ def _of_nodes(look: Look, status: Status) -> Iterator[Alarm]:
             yield outage.alarm()
     awaited = {alarm.subject: alarm for alarm in _long_waits(context)}
     yield from awaited.values()
-    pools = of.workforce.pools.values()
+    # A person's client is no worker of the site's.
+    pools = (it for it in of.workforce.pools.values() if not download_of(look.catalog, it.name))
     staying = [w.presence for pool in pools for w in pool.workers.values() if not w.leaving]
     yield from (alarm for alarm in peers.alarms(context, staying) if alarm.subject not in awaited)
     if (lag_s := status.buffer.release_lag_s) > context.durations.release_alarm_s:
