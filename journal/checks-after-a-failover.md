@@ -18,4 +18,4 @@ The weekly check was timed from the leader's start, and failovers had stood in f
 **Gain.** A failover with no restart asks for no output, where it asked for two copies of each (`tests/core/outputs/test_reconcile.py` counts the passes). This was not timed on a large catalog.
 
 **What is left.** Each node still lists all that it has, which finds the outputs whose collection was lost with the last leader. That is linear in the outputs, and paced at 409,600 a second: 81 minutes for a billion with two copies.
-Silent damage to a row is now found by the weekly check or a restart, and no longer by a failover.
+Silent damage to a row is now found by the weekly check or a restart, and no longer by a failover. Later, nodes learned to [find a lost row by themselves](bugs/damaged-row-passes-a-failover.md).

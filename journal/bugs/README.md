@@ -1177,3 +1177,6 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [get-ends-though-signed-in-again](get-ends-though-signed-in-again.md) | A `get` ended though its owner had signed in again |
 | [readers-slow-downloads-stop-all-tasks](readers-slow-downloads-stop-all-tasks.md) | A reader's slow downloads stopped all tasks with large inputs |
 | [killed-get-alarms-the-operators](killed-get-alarms-the-operators.md) | A killed `get` alarmed the operators, and a detoured one blamed the tape service |
+| [restore-lifts-a-lowered-cap](restore-lifts-a-lowered-cap.md) | A restore undid a lowered cap |
+| [passing-disk-errors-end-the-node](passing-disk-errors-end-the-node.md) | Passing disk errors ended a storage node |
+| [damaged-row-passes-a-failover](damaged-row-passes-a-failover.md) | A lost row left an output with one copy, unseen |

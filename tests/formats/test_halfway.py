@@ -12,7 +12,7 @@ from tests.support.exports import standing, tree
 from tests.support.sites import eventually
 
 
-@pytest.mark.parametrize("archive", ["halfway-1", "halfway-0.2", "halfway-0.5"])
+@pytest.mark.parametrize("archive", ["halfway-1", "halfway-0.2", "halfway-0.5", "halfway-4"])
 def test_held_deferred_redone_and_partly_delivered_tasks_all_finish(tmp_path, monkeypatch, archive):
     shutil.unpack_archive(Path(__file__).with_name(f"{archive}.zip"), tmp_path)
     monkeypatch.chdir(tmp_path)

@@ -1,4 +1,4 @@
-"""Operations that release 0.5.0 left half done are finished by this release."""
+"""Operations that an earlier release left half done are finished by this release."""
 
 import shutil
 from pathlib import Path
@@ -12,9 +12,12 @@ from tests.support.exports import tree
 from tests.support.sites import eventually
 
 
+@pytest.mark.parametrize("archive", ["interrupted-0.5", "interrupted-4"])
 @pytest.mark.parametrize("how", ["the cluster", "its backup", "with kills"])
-def test_a_redo_a_delete_a_move_a_breaker_and_half_read_tasks_finish(tmp_path, monkeypatch, how):
-    shutil.unpack_archive(Path(__file__).with_name("interrupted-0.5.zip"), tmp_path)
+def test_a_redo_a_delete_a_move_a_breaker_and_half_read_tasks_finish(
+    tmp_path, monkeypatch, archive, how
+):
+    shutil.unpack_archive(Path(__file__).with_name(f"{archive}.zip"), tmp_path)
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("MENDED", "yes")
     carousel, raw = Shell(tmp_path), write_raw(tmp_path / "raw")

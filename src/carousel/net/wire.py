@@ -68,6 +68,7 @@ SPEAKERS: dict[type[Message], tuple[Role, tuple[type[Message], ...]]] = {
             storage.OutputsChecked,
             storage.OutputsCopied,
             storage.OutputsFound,
+            storage.RowsLost,
             storage.OutputsLost,
             storage.OutputSpace,
             storage.Removed,

@@ -292,6 +292,10 @@ class OutputsLost(Message):
     unreadable: list[int] = []  # the attempts among them whose read errors may yet pass
 
 
+class RowsLost(Message):
+    """The node has fewer outputs than it has stored, and cannot tell which it lacks."""
+
+
 class OutputsFound(Message):
     """These were reported lost or missing, and have now been read through without fault. Or they
     are nameless, and have come since the node was listed.

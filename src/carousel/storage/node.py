@@ -66,7 +66,7 @@ CHORES = (
 async def run(site: Site, name: str, data: Path, journal: Path | None = None) -> None:
     """Until cancelled. Then transfers under way finish, and the leader hears of them."""
     site.storage(name)  # an unknown name claims no folder
-    layout, relapses = Layout(data / "outputs"), 0
+    layout, relapses, may_pass = Layout(data / "outputs"), 0, False
     while True:
         with files.locked(data):
             files.claim_folder(data, "storage", f"{site.cluster.id}/{name}")
@@ -77,9 +77,16 @@ async def run(site: Site, name: str, data: Path, journal: Path | None = None) ->
                     contextlib.closing(EventLog(journal, f"storage-{name}")) as events,
                 ):
                     await StorageNode(site, name, data, events).run()
+            except Unavailable as error:
+                if not may_pass:  # whoever starts the node hears of it
+                    raise
+                log.warning("the node cannot start again yet", extra={"cause": str(error)})
+                await asyncio.sleep(RETRY_S)
+                continue
             except Damaged as damage:
                 log.error("examining the outputs' database", extra={"cause": str(damage)})
                 relapses = relapses + 1 if time.monotonic() < began + RELAPSE_S else 0
+                may_pass = True  # the errors that made it seem damaged may come again
             await asyncio.sleep(EXAMINE.after(relapses))
             if not await _proves_sound(layout) or relapses == MAX_RELAPSES:
                 aside = await waits.in_thread(partial(salvage.set_aside, layout))

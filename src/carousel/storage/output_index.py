@@ -15,7 +15,7 @@ import itertools
 import logging
 import os
 import sqlite3
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -253,6 +253,8 @@ class OutputIndex:
         self._layout = layout
         # What the writer knows to be in the database: so many bytes, and this attempt, if any.
         self._used_bytes, self._latest = 0, -1
+        # The rows up to this attempt have been counted, and those above it should take so much.
+        self._counted, self._uncounted_bytes = MAX_ATTEMPT, 0
         # The paced campaigns' bytes, and how many rows this connection had changed by then.
         self._paced: dict[int, int] = {}
         self._paced_at = -1
@@ -468,7 +470,7 @@ class OutputIndex:
         stuck = self._layout.free([a for a in large if os.path.lexists(self._layout.file(a))])
         freed = {a: size for a, size in zip(held, sizes, strict=True) if a not in stuck}
         self._db.execute(f"DELETE FROM outputs WHERE {among}", (_json(list(freed)),))
-        self._used_bytes -= sum(freed.values()) + ROW_BYTES * len(freed)
+        self._account(freed.items(), -1)
         if self._latest in freed:
             self._latest = self._highest()
 
@@ -523,6 +525,26 @@ class OutputIndex:
             limit,
         )
 
+    def count_rows(self, after: int, through: int) -> bool:
+        """Go on with a count of the rows that began after -1, and ends at MAX_ATTEMPT. Say whether
+        it has ended, and found other rows than the writer has put here. Ask the writer.
+        """
+        if after < 0:
+            self._uncounted_bytes = self._used_bytes
+        ((found_bytes,),) = self._lists(
+            f"SELECT json_array(ifnull(sum(size + {ROW_BYTES}), 0)) FROM outputs"
+            " WHERE attempt > ? AND attempt <= ?",
+            after,
+            through,
+        )
+        self._counted, self._uncounted_bytes = through, self._uncounted_bytes - found_bytes
+        if through < MAX_ATTEMPT or not self._uncounted_bytes:
+            return False
+        self.check_current()  # a roll-back has its own remedy
+        self._db.execute("UPDATE state SET used_bytes = used_bytes - ?", (self._uncounted_bytes,))
+        self._used_bytes -= self._uncounted_bytes
+        return True
+
     def page(self, below_attempt: int, limit: int) -> list[Output]:
         """The newest first."""
         query = "SELECT * FROM outputs WHERE attempt < ? ORDER BY attempt DESC LIMIT ?"
@@ -540,6 +562,11 @@ class OutputIndex:
             return [msgspec.json.decode(column, type=list[int]) for column in row]
         except msgspec.DecodeError:
             raise Malformed from None
+
+    def _account(self, sizes: Iterable[tuple[int, int]], sign: int) -> None:
+        for attempt, size in sizes:
+            self._used_bytes += (more_bytes := sign * (size + ROW_BYTES))
+            self._uncounted_bytes += more_bytes * (attempt > self._counted)
 
     def _highest(self) -> int:
         return self._lists("SELECT json_array(ifnull(max(attempt), -1)) FROM outputs")[0][0]
@@ -561,7 +588,7 @@ class OutputIndex:
             values = list(itertools.chain.from_iterable(outputs))
             is_known = self._paced_at == self._db.total_changes
             self._db.execute(f"INSERT INTO outputs VALUES {rows}", values)
-            self._used_bytes += sum([output.size + ROW_BYTES for output in outputs])
+            self._account([(output.attempt, output.size) for output in outputs], 1)
             self._latest = outputs[-1].attempt
             if is_known and not any(output.campaign in self._paced for output in outputs):
                 self._paced_at = self._db.total_changes  # spares a query

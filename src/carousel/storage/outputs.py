@@ -43,6 +43,7 @@ from carousel.protocol.storage import (
     OutputsLost,
     OutputSpace,
     PaceOutputs,
+    RowsLost,
 )
 from carousel.storage import output_index, wal
 from carousel.storage.collector import Collector
@@ -141,6 +142,11 @@ class Outputs:
         """To a new leader, which may yet be offered their receipts."""
         if keys := list(itertools.islice(reversed(self.bad.values()), MAX_LOSSES_TOLD)):
             self._tell_lost(keys)
+
+    def tell_of_missing_rows(self) -> None:
+        log.error("the outputs' database has lost rows, so the leader looks for each output")
+        self.has_missed = True
+        self._send(RowsLost())
 
     def _tell_lost(self, keys: list[OutputKey]) -> None:
         self.has_missed = True

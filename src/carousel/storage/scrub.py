@@ -73,7 +73,7 @@ async def look_for_rollbacks_for_ever(outputs: Outputs) -> None:
 
 
 async def patrol_for_ever(outputs: Outputs) -> None:
-    """Look for the files of large outputs, which is far quicker than to read them."""
+    """Count the rows, and look for the files of large outputs. That is far quicker than to read."""
     while True:
         await asyncio.sleep(PATROL_REST_S)
         await _or_later(_patrol, outputs)
@@ -88,9 +88,11 @@ async def _patrol(outputs: Outputs) -> None:
         )
         new = [(a, size) for a, size in zip(large, sizes, strict=True) if a not in outputs.bad]
         lost = await outputs.look_for(new)
-        if len(attempts) < PAGE:
+        through = attempts[-1] if len(attempts) == PAGE else MAX_ATTEMPT
+        if await outputs.write(partial(OutputIndex.count_rows, after=after, through=through)):
+            outputs.tell_of_missing_rows()
+        if (after := through) == MAX_ATTEMPT:
             return
-        after = attempts[-1]
         if not lost:  # or else many more may be gone
             took_s = time.monotonic() - began
             await asyncio.sleep(max(PAGE / PATROL_OUTPUTS_PER_S, took_s / DISK_FRACTION))

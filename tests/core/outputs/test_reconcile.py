@@ -7,7 +7,8 @@ from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.outputs.replicas import reconcile, verdicts
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.storage import CheckOutputs
-from carousel.storage.output_index import Layout
+from carousel.storage import scrub
+from carousel.storage.output_index import Layout, OutputIndex
 from tests.support import stored_outputs
 from tests.support.core import task_table
 from tests.support.sites import until
@@ -60,17 +61,31 @@ async def test_a_failover_checks_no_node_that_is_known_to_have_its_outputs(clust
     await cluster.healthy(range(3))
 
 
-async def test_a_node_is_checked_if_its_word_of_a_loss_may_not_have_been_recorded(
-    cluster, monkeypatch
-):
-    await cluster.commit(range(3))
-    await cluster.settled()
+def lose_a_row(cluster, task: int) -> None:
+    """As damage to its page would. With a lower sum, s1 would see a roll-back and restart."""
     database = Layout(cluster.site.data("s1") / "outputs").database
     with contextlib.closing(sqlite3.connect(database)) as db, db:
         (used,) = db.execute("SELECT used_bytes FROM state")
-        db.execute("DELETE FROM outputs WHERE attempt = ?", (cluster.key(1).attempt,))
-        # Or the node would see a roll-back and restart, and be checked for that reason.
+        db.execute("DELETE FROM outputs WHERE attempt = ?", (cluster.key(task).attempt,))
         db.execute("UPDATE state SET used_bytes = ?", used)
+
+
+async def test_a_node_finds_by_itself_that_it_has_lost_a_row(cluster, monkeypatch):
+    monkeypatch.setattr(scrub, "PAGE", 2)
+    await cluster.commit(range(5))
+    await cluster.settled()
+    lose_a_row(cluster, 1)
+    await until(lambda: sum(1 in cluster.on_disk(name) for name in cluster.names) == 2)
+    await cluster.healthy(range(5))
+
+
+async def test_a_node_is_checked_if_its_word_of_a_loss_may_not_have_been_recorded(
+    cluster, monkeypatch
+):
+    monkeypatch.setattr(OutputIndex, "count_rows", lambda *_, **__: False)
+    await cluster.commit(range(3))
+    await cluster.settled()
+    lose_a_row(cluster, 1)
     incarnation = cluster.live("s1").facts.incarnation
     answers = []  # which the leader does not act on
     cluster.outputs.ask(cluster.live("s1"), -1, CheckOutputs(-1, [cluster.key(1)]), answers.append)

@@ -4,8 +4,8 @@ import pytest
 
 from carousel.core.catalog.records import RestoredFromBackup
 from carousel.protocol.base import first_id
-from carousel.protocol.commands import ChangeNode
-from carousel.protocol.storage import Copy, StorageHello
+from carousel.protocol.commands import ChangeNode, SetCap
+from carousel.protocol.storage import Copy, Sharing, StorageHello
 from tests.support.node_faults import bring_back
 from tests.support.restores import restore, roomy_site
 from tests.support.scheduler import Site, each, tidy
@@ -71,3 +71,21 @@ def test_the_room_of_a_node_that_the_backup_lacks_is_not_lent():
         facts.draining, facts.share_bytes = False, site.cap_bytes // 3
     restore(site)
     assert sum(node.share_bytes for node in site.catalog.site.nodes) == site.cap_bytes // 2
+
+
+@pytest.mark.parametrize("lowered", ["since the backup", "and raised before it"])
+def test_a_restore_keeps_a_lower_cap_only_if_the_nodes_heard_of_it_later(lowered):
+    site = roomy_site()
+    cap_bytes, edition = site.cap_bytes, first_id(2)
+    site.catalog.site.sharing_edition = edition
+    site.catalog.apply(RestoredFromBackup(site.now, first_id(4), holds=True))
+    site.fail_over()
+    told = Sharing(cap_bytes // 2, (), edition + (lowered == "since the backup"))
+    for _, hello in site.nodes.wire.sent:
+        if isinstance(hello, StorageHello):
+            hello.last_share_bytes, hello.last_sharing = cap_bytes // 8, told
+    site.wait(1_000)
+    assert sum(shares(site)) == (20 if lowered == "since the backup" else 40)
+    site.command(SetCap(cap_bytes=cap_bytes))
+    site.wait(100)
+    assert sum(shares(site)) == 40

@@ -85,6 +85,8 @@ class ReplicaManager:
             self.strike(node.facts.id, message.keys)
             for found in verdicts.of_keys(self._context.catalog, message.keys):
                 self._repair.discard(node, found.campaign, found.winners(), self.doubted())
+        elif isinstance(message, m.RowsLost):
+            self._reconciler.start(peer, check=True)
         elif isinstance(message, m.OutputsFound):
             self._needs.note_unreadable(node.facts.id, message.keys, [])
             if any(key.campaign == m.NAMELESS for key in message.keys):
