@@ -3,9 +3,10 @@
 import pytest
 
 from carousel.errors import BadInput
-from carousel.protocol.arity import Arity, check
+from carousel.protocol.arity import Arity, Naming, check, check_outputs
 from carousel.protocol.commands import Reading
 from carousel.protocol.shell import SCRIPT
+from carousel.protocol.worker import Input, OutputPart
 
 SHARED, PAIRS, TABLE = Arity(followed=True), Arity(2, 2, True), Arity(2, 3)
 FOURS, UNEVEN = Arity(4, 4, True, True), Arity(3, 4, True, True)
@@ -37,6 +38,9 @@ UNREAD, SHIFTED = "would pass for done unread", "may be the wrong file"
         ("{input} {input4}", FOURS, UNREAD),
         ("{inputs} {input4}", FOURS, None),
         ("{inputs} {input4}", UNEVEN, SHIFTED),
+        ("{input0} {input1}", Arity(1, 2, followed=True), SHIFTED),
+        ("{input0} {input1}", Arity(2, 3, followed=True), None),
+        ("{input0} {input3}", Arity.of_step(RAW, TABLE), SHIFTED),
         ("{input}", Arity.of_step(RAW, Arity()), UNREAD),
         ("{input} {input1}", Arity.of_step(RAW, Arity()), None),
         ("{input} {input1}", Arity.of_step(RAW, PAIRS), SHIFTED),
@@ -85,3 +89,29 @@ def test_a_mere_mention_of_other_inputs_is_no_excuse(script):
 )
 def test_a_comment_does_not_get_a_sound_script_refused(script):
     check([SCRIPT, script], PAIRS)
+
+
+@pytest.mark.parametrize(
+    ("script", "sound", "refused"),
+    [
+        ("{input0} {input1}", "rp rps rpss", "rpp rpps rrp rs"),
+        ("{input} {input1} {input2}", "rpp rps rpss rrp", "rppp rpps rrpp"),
+        ("{input0} {input2}", "rpp rps", "rppp rpps"),
+        ("{inputs} {input1}", "rp rps rrpp", "rpp"),
+        ("{input0}", "rp rpp rs", ""),
+        ("{input0} {inputs_file}", "rp rpps", ""),
+    ],
+)
+def test_a_number_stands_for_one_kind_of_file_in_every_task_of_a_step(script, sound, refused):
+    """A task has raw files, its parent's, and shared ones."""
+
+    def judge(kinds):
+        part = OutputPart(0, 0, 0, 0, b"", [], b"")
+        inputs = [Input(0, 0, "", 1, x == "s", part=None if x == "r" else part) for x in kinds]
+        check_outputs(Naming.of([SCRIPT, script]), inputs)
+
+    for kinds in sound.split():
+        judge(kinds)
+    for kinds in refused.split():
+        with pytest.raises(BadInput, match="the parent's files are"):
+            judge(kinds)

@@ -43,6 +43,8 @@ def _spoil(notes):
         if not (notes / "stuck").is_symlink():
             really(pid, number)
 
+    if (notes / "mounts").exists():
+        writeback.MOUNTS = str(notes / "mounts")
     writeback._libc.syncfs, os.fdatasync, os.kill = syncfs, fdatasync, kill
 
 

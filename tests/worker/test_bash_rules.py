@@ -37,6 +37,7 @@ def old_env(tmp_path):
     [
         "(trap 'rm t' EXIT; echo > t; seq 500000; mv t {output}) | head -n 1",
         "{ seq 500000; echo > {output}/o; } | head -n 1",
+        "seq 500000 | sed 'w {output}/o' | head -n 1",
         "( process tree 9; seq 500000; echo >&9 ) 9> {output}/o | head -n 1",
     ],
 )

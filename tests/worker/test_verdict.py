@@ -23,7 +23,7 @@ SEGV, PIPE, KILL = -signal.SIGSEGV, -signal.SIGPIPE, -signal.SIGKILL
         *((End("a", 1, role), True) for role in ("stage", "job", "orphan")),
         (End("a", PIPE, "stage"), True),
         (End("cat", PIPE, "stage"), False),
-        *((End(name, PIPE, "stage"), True) for name in ("awk", "tee")),
+        *((End(name, PIPE, "stage"), True) for name in ("awk", "tee", "sed", "find")),
         (End("bash", 1, "stage", passed_on_from="grep"), True),
         (End("bash", 1, passed_on_from="grep"), False),
         (End("a", 143, "job", "another"), False),

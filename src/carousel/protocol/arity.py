@@ -60,6 +60,8 @@ class Naming(NamedTuple):
     numbers: set[int]
     names_any: bool
     is_counted: bool  # they must be enough: it has {input}, or neither takes all nor has {input0}
+    has_list: bool  # it has {inputs}, which names them all
+    takes_all: bool  # by that, or by the file that lists them
 
     @classmethod
     def of(cls, command: Sequence[str]) -> "Naming":
@@ -71,7 +73,9 @@ class Naming(NamedTuple):
         first |= any_first and _named([shell.without_comments(word) for word in command])[1]
         finds_others = every or 0 in numbers or not (all_numbers or any_first)
         names_any = bool(all_numbers or any_first or any_every)
-        return cls(numbers | {0} if first else numbers, names_any, first or not finds_others)
+        has_list = any("inputs" in Scope().keys(shell.surely_code(word)) for word in command)
+        is_counted = first or not finds_others
+        return cls(numbers | {0} if first else numbers, names_any, is_counted, has_list, every)
 
 
 def _named(words: Sequence[str]) -> tuple[set[int], bool, bool]:
@@ -99,23 +103,34 @@ def outputs_among(inputs: Sequence[Input]) -> list[int]:
 
 
 def check_outputs(naming: Naming, inputs: Sequence[Input]) -> None:
-    """Fail an attempt that would pass over a file of its parent's. With `with_raw`, their number
-    and their places are not known at submission.
+    """Fail an attempt of a `with_raw` step in which a number may stand for another kind of file
+    than in the other tasks, or that would pass over a file of its parent's.
+
+    Only the number of the parent's files is unknown at submission. A command whose numbers go past
+    the raw files fits one such number: the least with which all the files that it names exist.
     """
-    if naming.is_counted and not naming.numbers.issuperset(places := outputs_among(inputs)):
+    raw = sum(not it.part for it in inputs)
+    if not 0 < raw < len(inputs):
+        return
+    places, highest = outputs_among(inputs), max(naming.numbers, default=0)
+    fitting = max(highest + 1 - (len(inputs) - len(places)), 1)
+    is_shifted = highest >= raw and len(places) != fitting
+    skips_all = 0 < highest < raw and not naming.takes_all and bool(places)
+    if is_shifted or skips_all or (naming.is_counted and not naming.numbers.issuperset(places)):
         them = ", ".join(f"{{input{place}}}" for place in places[:3]) + ", ..." * (len(places) > 3)
         raise BadInput(
-            f"the parent's files are {them}, and the command does not name them all, so some would"
-            " pass for done unread. Choose among them with `files` under [inputs], write {inputs},"
-            " or write {input0} for {input} if the command needs no others"
+            f"the parent's files are {them or 'none'} in this task. The command does not name them"
+            " all, or may take one for another file. Choose among them with `files` under [inputs],"
+            " write {inputs} or {inputs_file}, or number all the inputs up to the last"
         )
 
 
 def check(command: Sequence[str], arity: Arity) -> None:
     """Refuse a command that would pass over inputs, or take a grouped file for a shared one."""
-    numbers, _, is_counted = Naming.of(command)
+    numbers, _, is_counted, *_ = Naming.of(command)
     highest = max(numbers, default=0)
-    if arity.shifts and highest and not arity.fewest == arity.most <= highest:
+    varies = arity.followed and arity.fewest <= highest and arity.fewest < arity.most
+    if varies or (arity.shifts and 0 < highest < arity.most):
         further = "the parent's outputs" if arity.by_outputs else "the shared files"
         raise BadInput(
             f"a task here has up to {arity.most:,} files of its own before {further}, so"

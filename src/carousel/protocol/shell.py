@@ -130,6 +130,11 @@ def is_function(command: Sequence[str]) -> bool:
     return FUNCTION in command[:1]
 
 
+def is_mapped(command: Sequence[str]) -> bool:
+    """Say whether it is the function by which `map` calls a user's, with a path for each input."""
+    return [*command] == [FUNCTION, "mapped_task:run"]
+
+
 def function_of(command: Sequence[str]) -> str | None:
     """Give the `module:name` that a command stands for, if it does. Raises BadInput."""
     if not is_function(command):

@@ -195,7 +195,10 @@ class Result(Row):
     peak_kib: _Measure = None  # of memory
     counters: Annotated[str, msgspec.Meta(max_length=2**18)] = ""  # as `counters.encode` gives
     tree: Annotated[str, msgspec.Meta(max_length=2**23)] = ""  # a `Tree` in JSON, unless empty
-    # Logs of format 4 have three more fields here. A new field must not take their places.
+    # These two only keep the places of fields that logs of format 4 have.
+    unused_counts: Annotated[dict[str, _Number], msgspec.Meta(max_length=2**10)] | None = None
+    unused_flag: bool = False
+    image: Annotated[str, msgspec.Meta(max_length=64)] = ""  # tells its container's builds apart
 
 
 class Ended(Row):

@@ -36,6 +36,7 @@ from carousel.worker import (
     inherited_state,
     orders,
     reaping,
+    unread,
     writeback,
 )
 from carousel.worker.binding import Binding
@@ -227,6 +228,7 @@ class AttemptRunner:
             self._binding.end()
             self._binding = None
         made = orders.Made(output, [], 0, measures, seconds, bool(imports))
+        made.image = container.build if container else ""
         if resident := self._resident:
             made.resident_bytes, made.why_ended = resident.size_bytes, resident.why_ended
         return made
@@ -320,8 +322,11 @@ class AttemptRunner:
         before_ms = 0 if order.trace else self._awaited_cpu_ms()
         work_was_used = writeback.watch_for_files(order.cwd)
         was_full = fullness.watch(order.scratch)
-        with writeback.watching(begin.folder) as since:
-            answer = self._run(order, values)
+        named = self._programs[payload.campaign].named_inputs(begin.attempt, values)
+        with writeback.watching(begin.folder) as since, writeback.watching_others() as others:
+            with unread.watching(named) as passed_over:
+                answer = self._run(order, values)
+                answer.unread = passed_over() if answer.status == 0 else []
             self._in_place.check()
             lacked_room = (is_full := fullness.look(order.scratch)) or was_full()
             if lacked_room:  # which explains the failures that the command has let pass
@@ -340,12 +345,14 @@ class AttemptRunner:
             made = [file for file in output.files if file.name not in expected.logs]
             folder.check_partial(payload.next_round_reads, [it.name for it in made], answer.tail)
             sizes = [file.size for file in made]
-            had_files |= writeback.wrote_more(answer.written_bytes, sizes)
+            had_files |= (wrote_more := writeback.wrote_more(answer.written_bytes, sizes))
             # A short task leaves this until its slot is free, unless the check would flush it all.
             if self._has_spoken or had_files or answer.removed_in:
                 folder.leave_only_output(begin.folder)
             if had_files or answer.removed_in:
                 writeback.check_disks(begin.folder, since, had_files, answer.removed_in)
+            if wrote_more:
+                writeback.check_others(since, others)
         cpu_ms = answer.cpu_ms if order.trace else self._awaited_cpu_ms() - before_ms
         measures = max(cpu_ms, 0), answer.peak_bytes >> 10, counters, tree.encoded()
         return output, measures

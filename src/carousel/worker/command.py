@@ -183,7 +183,7 @@ class CommandRunner:
         self, job: Job, folder: str, storage: StorageClient, made: orders.Made, stored: Stored
     ) -> Output:
         store = partial(_store_again, storage, job, folder, made)
-        return Output(stored, store, partial(self._discard, folder), made.measures)
+        return Output(stored, store, partial(self._discard, folder), made.measures, made.image)
 
     async def close(self) -> None:
         self._spares.close()

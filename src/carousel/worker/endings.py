@@ -1,6 +1,7 @@
 """Turns the way in which a command ended into a result or a failure, with advice for its owner."""
 
 import errno
+import os
 import signal
 
 from carousel.protocol import excuses, shell
@@ -35,6 +36,9 @@ def judge(answer: Answer, attempt: Attempt, payload: Payload) -> None:
         raise NoResult("worker" if answer.errno in MACHINE_ERRORS else "failed", cause, answer.tail)
     if answer.status and answer.tail.endswith(f"{shell.TOO_OLD}\n"):
         raise NoResult("worker", "Bash too old for this script", answer.tail)
+    if answer.unread:
+        answer.ends.append(verdict.UNREAD_INPUT)
+        answer.counts[verdict.UNREAD_INPUT] = len(answer.unread)
     may_fail = excuses.parse(payload.may_fail) if answer.ends or answer.counts else {}
     failed = verdict.failures(answer.ends, answer.counts, may_fail)
     if not (fault := _fault(answer, failed, payload)):
@@ -70,7 +74,7 @@ def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, st
         return "write cut short", f"a stop may have cut short a write of {answer.cut_short}"
     given_up = answer.given_up and failed
     if answer.status != 0 and not given_up:
-        told = _told([end for end in failed if not end.is_handled])  # the command had the others
+        told = _told([end for end in failed if not end.is_handled], answer)
         return "time limit" if answer.status is None else _status(answer.status), told
     if answer.left and not (given_up or any(end.crashed for end in failed)):
         names = ", ".join(answer.left)
@@ -78,21 +82,26 @@ def _fault(answer: Answer, failed: list[End], payload: Payload) -> tuple[str, st
     if not failed:
         return None
     what = _status((first := failed[0]).status)
-    if first.is_handled:
+    if first.role == "unread":
+        cause = "an input was not read"
+    elif first.is_handled:
         cause = f"{first.name} failed with {what}"
     else:
         cause = f"a process got {what}" if first.crashed else f"{what} {WHERE[first.role]}"
     added = verdict.entries_for(failed, answer.counts, excuses.parse(payload.may_fail))
     entries = excuses.widened(payload.may_fail, {excuses.spell(*x): n for x, n in added.items()})
-    told = _told([end for end in failed if end.entry in added])
+    told = _told([end for end in failed if end.entry in added], answer)
     return cause, f"{told}\n{excuses.advice(payload.name, entries)}"
 
 
-def _told(failed: list[End]) -> str:
-    return "\n".join([*dict.fromkeys(map(_tell, failed))][:NAMED_AT_MOST])
+def _told(failed: list[End], answer: Answer) -> str:
+    return "\n".join([*dict.fromkeys(_tell(end, answer) for end in failed)][:NAMED_AT_MOST])
 
 
-def _tell(end: End) -> str:
+def _tell(end: End, answer: Answer) -> str:
+    if end.role == "unread":
+        names = ", ".join(map(os.path.basename, answer.unread[:NAMED_AT_MOST]))
+        return f"the command has read some of the inputs that it names, but never opened {names}"
     if end.role == "skip":
         return "Bash skipped the rest of a command after an error, such as a bad substitution"
     if end.crashed:

@@ -54,6 +54,7 @@ class Output:
     store_again: Callable[[Sequence[Receipt]], Awaitable["Stored"]]
     discard: Callable[[], None] | None = None
     measures: Measures = (None, None, "", "")
+    image: str = ""  # as in `Result`
 
 
 Rest = Callable[

@@ -678,7 +678,9 @@ def _input_bytes(job: Job) -> int:
 
 def _result(kept: _Kept) -> Result:
     names, output = _names(kept.job.attempt), kept.output
-    return Result(*names, kept.seconds, *astuple(output.stored) + output.measures)
+    result = Result(*names, kept.seconds, *astuple(output.stored) + output.measures)
+    result.image = output.image
+    return result
 
 
 def _within(needs: Resources, limits: Resources) -> bool:

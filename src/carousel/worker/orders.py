@@ -76,6 +76,7 @@ class Answer(msgspec.Struct):
     signalled: tuple[int, str] | None = None  # a signal from outside the attempt, and to whom
     ends: list[End] = []
     counts: dict[End, int] = {}  # how often each end came about, with those left to a parent
+    unread: list[str] = []  # inputs that it names, and has passed over
     cut_short: str = ""  # a process of whose write tracing or a suspension may have lost a part
     given_up: bool = False  # it was stopped before its time, since it could not commit
     left: list[str] = []  # the processes that the runner had to kill
@@ -185,6 +186,7 @@ class Made(_Message):
     seconds: float  # from its command's start
     has_imported: bool  # that time includes the start of a function's process
     why_ended: str = ""  # if that process could not be kept
+    image: str = ""  # as in `Result`
 
 
 class Ran(_Message):

@@ -58,6 +58,21 @@ class Program:
             check_outputs(self._naming, attempt.inputs)
         return self.template.fill(values)
 
+    def named_inputs(self, attempt: Attempt, values: Values) -> list[str]:
+        """Return the inputs that the command must open: those that it is handed one by one.
+
+        A program may choose among those of a folder, of `{inputs_file}` or of `task.inputs`.
+        """
+        if len(values.inputs) < 2 or values.with_folder:
+            return []
+        naming = self._naming
+        has_all = naming.has_list or shell.is_mapped(self.payload.command)
+        return [
+            path
+            for place, (it, path) in enumerate(zip(attempt.inputs, values.inputs, strict=True))
+            if (has_all or place in naming.numbers) and it.size and not it.shared
+        ]
+
     def values(self, attempt: Attempt, folder: str) -> Values:
         paths, given = folders.input_paths(self.template, folder, attempt)
         is_folder = given is not paths

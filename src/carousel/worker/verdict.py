@@ -13,16 +13,17 @@ from typing import Literal, NamedTuple
 # Who learns a process's status. A `child` hands it to its parent, which decides what it means. A
 # shell drops that of a `stage` (before a `|`, or a `<(...)`) and that of a `job` (`&` or `>(...)`).
 # Nobody has waited for an `orphan`.
-Role = Literal["child", "stage", "job", "orphan", "skip"]
+Role = Literal["child", "stage", "job", "orphan", "skip", "unread"]
 # Which of the command's own processes told it to end. `itself` is for a signal to its whole group,
 # and for one from a process that it has started.
 Stopper = Literal["", "another", "itself"]
 Entry = tuple[str, int]  # of `may_fail`: a name and a status
 
-# These normally write only to their output, so nothing is cut when its reader leaves.
+# These write only to their output, so nothing is cut when its reader leaves. `sed` and `find` may
+# write files too.
 FILTERS = (
-    "cat", "tac", "head", "tail", "sort", "uniq", "cut", "tr", "grep", "sed", "od", "yes", "seq",
-    "ls", "find", "gzip", "zcat", "bzip2", "bzcat", "xz", "xzcat", "zstd", "zstdcat",
+    "cat", "tac", "head", "tail", "sort", "uniq", "cut", "tr", "grep", "od", "yes", "seq",
+    "ls", "gzip", "zcat", "bzip2", "bzcat", "xz", "xzcat", "zstd", "zstdcat",
 )  # fmt: skip
 # Java catches these in its normal work, and aborts at one that it does not expect.
 JAVAS_FAULTS = {("java", -number) for number in (SIGSEGV, SIGFPE, SIGILL)}
@@ -55,6 +56,7 @@ class End(NamedTuple):
 
 
 SKIPPED_COMMAND = End("skipped", 1, "skip")  # no process, but `may_fail` can name it
+UNREAD_INPUT = End("unread", 1, "unread")  # likewise
 
 
 def failures(

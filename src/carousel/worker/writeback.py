@@ -6,6 +6,7 @@ The kernel then drops the pages, later reads give zeros, and only a call such as
 import contextlib
 import ctypes
 import errno
+import functools
 import os
 from collections.abc import Callable, Iterator, Sequence
 from io import FileIO
@@ -16,6 +17,7 @@ WAIT_FOR_WRITES_UNDER_WAY = 1
 OVERHEAD_BYTES = 128 << 10
 CLOCK_STEP_NS = 2 * 10**9  # the coarsest of any file system
 LOST_WRITE = (errno.EIO, errno.ENOSPC, errno.EDQUOT)
+MOUNTS = "/proc/self/mounts"
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.sync_file_range.argtypes = [ctypes.c_int, ctypes.c_int64, ctypes.c_int64, ctypes.c_uint]
@@ -71,6 +73,38 @@ def watching(folder: Path | str) -> Iterator[int]:
         yield since
     finally:
         os.close(since)
+
+
+@functools.cache
+def _local_disks() -> list[bytes]:
+    """Give a writable mount point of each block device. Other file systems tell the writer."""
+    with open(MOUNTS, "rb") as table:
+        rows = [line.split(b" ") for line in table]
+    points = {
+        device: point.decode("unicode_escape").encode("latin-1")  # it has \\040 for a space
+        for device, point, _, options, *_ in reversed(rows)
+        if device.startswith(b"/dev/") and options.startswith(b"rw")
+    }
+    return [*points.values()]
+
+
+@contextlib.contextmanager
+def watching_others() -> Iterator[dict[str, int]]:
+    """Gives a descriptor on each local disk, by its mount point, for `check_others`."""
+    with contextlib.ExitStack() as stack:
+        opened = {}
+        for point in map(os.fsdecode, _local_disks()):
+            with contextlib.suppress(OSError):
+                opened[point] = stack.enter_context(watching(point))
+        yield opened
+
+
+def check_others(since: int, others: dict[str, int]) -> None:
+    """Check the local disks but that of `since`, after a command that may have left files there."""
+    scratch = os.fstat(since).st_dev
+    for point, descriptor in others.items():
+        if os.fstat(descriptor).st_dev != scratch:
+            check_all(point, descriptor)
 
 
 def check_disks(folder: str, since: int, had_files: bool, removed_in: Sequence[str]) -> None:
