@@ -119,9 +119,9 @@ def check_outputs(naming: Naming, inputs: Sequence[Input]) -> None:
     if is_shifted or skips_all or (naming.is_counted and not naming.numbers.issuperset(places)):
         them = ", ".join(f"{{input{place}}}" for place in places[:3]) + ", ..." * (len(places) > 3)
         raise BadInput(
-            f"the parent's files are {them or 'none'} in this task. The command does not name them"
-            " all, or may take one for another file. Choose among them with `files` under [inputs],"
-            " write {inputs} or {inputs_file}, or number all the inputs up to the last"
+            f"the parent's files are {them or 'none'} in this task, so the command may take one"
+            " for another file, or some would pass for done unread. Choose among them with `files`"
+            " under [inputs], write {inputs} or {inputs_file}, or number all inputs up to the last"
         )
 
 
