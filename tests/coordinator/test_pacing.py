@@ -49,3 +49,12 @@ def test_after_a_long_step_the_next_gives_way_for_longer():
         pacer.stepped(step_s)
         pacer.appending(1)
         assert pacer.gives_way(1 + 0.9 * way_s) and not pacer.gives_way(1 + 1.1 * way_s)
+
+
+def test_long_steps_in_a_row_each_give_way_to_the_same_append():
+    pacer = Pacer(0.0, lambda: 0.0)
+    pacer.appending(0)
+    for began, step_s, gives_way in (1, 0.5, True), (2, 0.5, True), (3, 0.01, False):
+        pacer.stepping(began)
+        pacer.stepped(began + step_s)
+        assert pacer.gives_way(began + step_s + 0.001) == gives_way

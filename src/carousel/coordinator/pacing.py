@@ -6,7 +6,8 @@ its loop is, the longer news gathers. A leader with time to spare does not wait 
 
 An append needs the loop about five times, and each time would wait behind one of those large steps.
 So they give way to it, but only for one period or twice the last step's time, since a slow log must
-not stop dispatch.
+not stop dispatch. Each long step gives way anew: an append that had to wait behind dozens of them
+would time out, and end the term.
 """
 
 import time
@@ -44,6 +45,8 @@ class Pacer:
     def gives_way(self, now: float) -> bool:
         """Whether a step that is due should wait for the append in flight."""
         since, after_step_s = self._appending_since, min(2 * self._step_s, LONGEST_GIVE_WAY_S)
+        if since is not None and self._step_s > LATE_APPEND_S:
+            since = max(since, self._stepped_at + self._step_s)
         return since is not None and now < since + max(self._period_s, after_step_s)
 
     def stepped(self, now: float) -> None:

@@ -1,6 +1,6 @@
 """Whatever adds claims: new and resumed campaigns, from their review to their acknowledgement."""
 
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -19,6 +19,10 @@ from carousel.core.context import Context, Scheduling
 from carousel.core.recall.campaign_admission import is_in_part
 from carousel.errors import BadInput, CarouselError, Conflict
 from carousel.protocol.commands import Outcome
+
+# Of one chain, with the rounds of its reductions: a pairwise one takes up to 31. What a step shows
+# and decides depends on all those before it.
+MAX_STEPS = 64
 
 Declaration = tuple[r.Declared, TaskBatch]
 
@@ -146,7 +150,7 @@ class Intake:
     def _still_new(self, candidates: list[Candidate]) -> list[Declaration]:
         """Return what the catalog lacks of these, or raise if any would be refused."""
         new: list[Declaration] = []
-        names, parents = set[str](), set[str]()
+        names, parents = set[str](), dict[str, int]()
         for candidate in candidates:
             for record, tasks in candidate.declarations:
                 name, is_supplier = record.spec.name, record is not candidate.record
@@ -157,7 +161,7 @@ class Intake:
                     self._check(record, tasks, is_supplier, parents)
                     new.append((record, tasks))
                     if not is_supplier:
-                        parents.add(name)
+                        parents[name] = self._place_in_chain(record, parents)
                 elif is_supplier and not known.supplies:
                     step = candidate.record.spec.name
                     raise Conflict(f"{step} needs the name {name}, which is taken")
@@ -337,9 +341,11 @@ class Intake:
         record: r.Declared,
         tasks: TaskBatch,
         is_supplier: bool = False,
-        parents: Collection[str] = (),
+        parents: Mapping[str, int] = {},
     ) -> None:
-        """Raise if it cannot be accepted. The `parents` will be accepted just before it."""
+        """Raise if it cannot be accepted. The `parents` will be accepted just before it, at these
+        places in their chains.
+        """
         name, catalog = record.spec.name, self._context.catalog
         if name in self._reserved:
             raise Conflict(f"a redo is taking the name {name!r}: use a new one")
@@ -349,8 +355,24 @@ class Intake:
         if reading := record.spec.outputs_of:
             if reading.campaign not in parents:
                 self._check_parent(record.spec.name, reading.campaign)
+            if self._place_in_chain(record, parents) > MAX_STEPS:
+                raise BadInput(
+                    f"{name} would make a chain of more than {MAX_STEPS} steps, counting the "
+                    "rounds of reductions: let each step do several stages of the work"
+                )
         elif not tasks.count:
             raise BadInput(f"{record.spec.name} has no tasks")
+
+    def _place_in_chain(self, record: r.Declared, parents: Mapping[str, int]) -> int:
+        """Count the steps from the campaign that reads tape up to this one, or past the limit."""
+        if not (reading := record.spec.outputs_of):
+            return 0
+        if reading.campaign in parents:
+            return parents[reading.campaign] + 1
+        campaign, place = self._context.catalog.campaign(reading.campaign), 1
+        while campaign.step and place <= MAX_STEPS:
+            campaign, place = campaign.step.parent, place + 1
+        return place
 
     def _check_parent(self, name: str, wanted: str) -> None:
         """A parent must exist first, so the only cycle to refuse is that of one campaign."""

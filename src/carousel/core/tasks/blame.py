@@ -9,7 +9,8 @@ the success of a probe read (see recall/steering/probe_reads.py) is judged witho
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
 from functools import cache, partial
 from itertools import islice
 
@@ -61,6 +62,7 @@ MAX_STRIKES = 1_024  # that are kept for one host
 # Or, for probes, to this share of the time that the campaign has been failing. Probes then thin
 # out for ever, and a cure goes unnoticed for little of the time that was lost anyway.
 PROBE_AGE_FRACTION = 1 / 64
+JUDGED_PAIRS = 4  # what it costs to judge one task's failures
 PATIENCE_RUNS = 4  # how long a host may take to show that it works
 OUTLASTED = "outlasted its worker"  # this and the next are causes that `carousel failures` shows
 DIED = "its worker died"
@@ -79,6 +81,10 @@ class Blame:
         self.retries = Retries(context, queues, self.workforce)
         self._gets_no_reads: Callable[[TaskQueue], bool] = lambda queue: False
         self._uncharged: dict[int, dict[int, tuple[Uncharged, ...]]] = {}  # by campaign and task
+        # By campaign and host: at least the tasks with a failure that a bar would excuse.
+        self._believed: dict[int, defaultdict[str, set[int]]] = {}
+        self._review_left: Iterator[None] | None = None
+        self._served: set[int] = set()  # campaigns for which this step has found a worker
         self._failures: list[r.Failure] = []  # yet to be recorded
         self._judgements: list[Callable[[], None]] = []  # that follow the record of those
         self._hopeless: list[tuple[TaskQueue, int, str]] = []  # tasks to give up, and why
@@ -97,10 +103,22 @@ class Blame:
         queue.deaths |= {task: its.deaths for task, its in tasks.items() if its.deaths}
         for task, its in tasks.items():
             if its.failures and not queue.campaign.state_at[task]:
-                self._uncharged.setdefault(queue.id, {})[task] = its.failures
+                self._set_uncharged(queue, task, its.failures)
                 queue.suspect_at[task] = True
                 if self._case(queue, task).is_out_of_tries:
                     queue.park(task)
+
+    def _set_uncharged(self, queue: TaskQueue, task: int, failures: tuple[Uncharged, ...]) -> None:
+        uncharged = self._uncharged.setdefault(queue.id, {})
+        by_host = self._believed.setdefault(queue.id, defaultdict(set))
+        for earlier in uncharged.get(task, ()):
+            by_host[earlier.host].discard(task)
+        for failure in failures:
+            by_host[failure.host].add(task)
+        uncharged[task] = failures
+        if not failures:
+            del uncharged[task]
+        self._unrecorded.add((queue.id, task))
 
     def _evidence(self, queue: TaskQueue) -> Evidence:
         return self._context.catalog.site.evidence_of(queue.id)
@@ -124,6 +142,7 @@ class Blame:
 
     def advance(self, *, tasks_known: bool) -> None:
         """`tasks_known` says that the leader has queued every task that is staged."""
+        self._served.clear()
         if self._failures:
             failures, self._failures = self._failures, []
             self._context.record(r.Failed(self._context.now, failures))
@@ -141,6 +160,8 @@ class Blame:
             has_success = self._evidence(queue).latest >= breaker.trip.trust_from
             if has_success or self.workforce.changed:
                 self._judge_campaign(queue)
+        if self._review_left:
+            self._go_on_with_review()
         self._record_suspicions()
         self._record_trips()
 
@@ -156,13 +177,14 @@ class Blame:
             mended, self._mended = self._mended, []
             self._context.record(r.Suspected(self._context.now, [], changes, mended))
 
-    def _recheck(self, campaign: int) -> None:
+    def _recheck(self, campaign: int, tasks: Iterable[int] | None = None) -> None:
         """Note the tasks against which less may be held now. Deaths count while a task is open."""
         catalog = self._context.catalog
-        it = catalog.unfinished.get(campaign)
+        it, known = catalog.unfinished.get(campaign), catalog.site.suspicions.get(campaign, {})
         self._unrecorded.update(
             (campaign, task)
-            for task, its in catalog.site.suspicions.get(campaign, {}).items()
+            for task in (known if tasks is None else tasks)
+            if (its := known.get(task))
             if its.failures or its.outlasted or not (it and it.active) or it.state_at[task]
         )
 
@@ -206,11 +228,37 @@ class Blame:
                     PROBE_AGE_FRACTION * (now - breaker.tripped_at),
                 )
                 breaker.pause_s = Backoff(0, most_s).following(breaker.pause_s)
-        for queue in [self._queues.all[campaign] for campaign in self._uncharged]:
-            self._judge_tasks(queue, is_last_word=self._nothing_to_learn(queue, tape_idle))
-        for campaign in self._context.catalog.site.suspicions:
-            self._recheck(campaign)
+        if not self._review_left:
+            self._context.allowance.begin_phase()
+            self._review_left = self._context.allowance.in_turns(self._review_tasks(tape_idle))
+            self._go_on_with_review()
         self._record_suspicions()
+
+    def _go_on_with_review(self) -> None:
+        for _ in self._review_left or ():
+            self._context.wake(self._context.now)
+            return
+        self._review_left = None
+
+    def _review_tasks(self, tape_idle: bool) -> Iterator[float]:
+        """Yield the cost of each part before it is done. Anything may have changed by then."""
+        most = self._context.allowance.whole // JUDGED_PAIRS + 1
+        for queue in [self._queues.all[campaign] for campaign in self._uncharged]:
+            for tasks in _parts(self._uncharged.get(queue.id, ()), most):
+                yield JUDGED_PAIRS * len(tasks)
+                self._judge_tasks(queue, tasks, self._nothing_to_learn(queue, tape_idle))
+            if not self._uncharged.get(queue.id):
+                self._uncharged.pop(queue.id, None)
+                self._believed.pop(queue.id, None)
+            for tasks in _parts(sorted(queue.parked), JUDGED_PAIRS * most):
+                yield len(tasks) / JUDGED_PAIRS
+                for task in tasks:
+                    if not self._case(queue, task).is_out_of_tries or queue.campaign.state_at[task]:
+                        self._unpark(queue, task)
+        for campaign, known in list(self._context.catalog.site.suspicions.items()):
+            for tasks in _parts(known, JUDGED_PAIRS * most):
+                yield len(tasks)
+                self._recheck(campaign, tasks)
 
     def _find_hosts_at_work(self, queue: TaskQueue) -> None:
         """Find the hosts that ran a campaign as it tripped, or run it after a success there.
@@ -307,6 +355,7 @@ class Blame:
 
     def _clear(self, queue: TaskQueue) -> None:
         self._recheck(queue.id)
+        self._believed.pop(queue.id, None)
         for task in self._uncharged.pop(queue.id, ()):
             queue.suspect_at[task] = queue.campaign.failures_at[task] > 0
             self._unpark(queue, task)
@@ -482,8 +531,7 @@ class Blame:
             host.name, may_be_cured, is_excused, host_was, run.attempt, now, ended.cause, is_final
         )
         failures = (*self._case(queue, task).failures, failure)
-        self._uncharged.setdefault(queue.id, {})[task] = failures
-        self._unrecorded.add((queue.id, task))
+        self._set_uncharged(queue, task, failures)
         if not self._strike(run, ended.seconds):
             self._strike_host(run, first=first)
         case = self._case(queue, task)
@@ -529,7 +577,9 @@ class Blame:
         context.timers.set(context.now + PATIENCE_RUNS * run_s, self._unbar, queue, host, until)
         queue.hosts -= 1
         self.workforce.recount()
-        for task, failures in (uncharged := self._uncharged.get(queue.id, {})).items():
+        uncharged, by_host = self._uncharged.get(queue.id, {}), self._believed.get(queue.id)
+        for task in by_host.pop(host.name, ()) if by_host else ():
+            failures = uncharged.get(task, ())
             if any(it.host == host.name and not it.is_excused for it in failures):
                 uncharged[task] = tuple(
                     replace(it, is_excused=True) if it.host == host.name else it for it in failures
@@ -541,12 +591,18 @@ class Blame:
         context = self._context
         if host.barred.get(queue.id) != until:
             return
-        if context.now < until and queue.open_tasks and queue.live and self.workforce.serves(queue):
+        if context.now < until and queue.open_tasks and queue.live and self._is_served(queue):
             again_at = min(context.now + self._run_s(queue), until)
             context.timers.set(again_at, self._unbar, queue, host, until)
         else:
             del host.barred[queue.id]
             self.workforce.recount()
+
+    def _is_served(self, queue: TaskQueue) -> bool:
+        """Thousands of bars may ask in one step, and the search may pass all their hosts."""
+        if queue.id not in self._served and self.workforce.serves(queue):
+            self._served.add(queue.id)
+        return queue.id in self._served
 
     def _died(self, run: Run) -> None:
         queue, task = run.queue, run.task
@@ -569,23 +625,17 @@ class Blame:
         if queue.unpark(task) and task not in queue.runs:
             self._queues.requeue(queue, task)
 
-    def _judge_tasks(self, queue: TaskQueue, *, is_last_word: bool) -> None:
-        uncharged = self._uncharged[queue.id]
+    def _judge_tasks(self, queue: TaskQueue, tasks: list[int], is_last_word: bool) -> None:
+        uncharged = self._uncharged.get(queue.id, {})
         ranked = cache(partial(self.workforce.ranked, queue))
         charged: dict[int, tuple[Uncharged, ...]] = {}
-        for task in list(uncharged):
+        for task in filter(uncharged.__contains__, tasks):
             verdict = self._judge_task(queue, task, ranked, is_last_word=is_last_word)
-            uncharged[task] = verdict.uncharged
-            if not verdict.uncharged:
-                del uncharged[task]
+            if verdict.uncharged != uncharged[task]:
+                self._set_uncharged(queue, task, verdict.uncharged)
             if verdict.charged:
                 charged[task] = verdict.charged
-        if not uncharged:
-            del self._uncharged[queue.id]
         self._charge(queue, charged)
-        for task in sorted(queue.parked):
-            if not self._case(queue, task).is_out_of_tries or queue.campaign.state_at[task]:
-                self._unpark(queue, task)
 
     def _judge_task(
         self, queue: TaskQueue, task: int, ranked: Callable[[], Ranked], *, is_last_word: bool
@@ -633,6 +683,11 @@ class Blame:
             self._context.set_tasks(
                 queue.id, tasks, TaskState.DEFERRED if defer else TaskState.HELD, reason
             )
+
+
+def _parts(tasks: Iterable[int], most: int) -> Iterator[list[int]]:
+    listed = list(tasks)
+    return (listed[first : first + most] for first in range(0, len(listed), most))
 
 
 def _only_fails(evidence: Evidence, host: Host) -> bool:

@@ -1,5 +1,6 @@
 """Which files a drive reads from its cartridge, and in which order."""
 
+import math
 from collections import deque
 from dataclasses import dataclass, field
 from itertools import islice
@@ -12,7 +13,7 @@ from carousel.core.plan.demand import Flags, Ints, distinct, run_starts
 from carousel.core.recall.media import Media
 from carousel.core.recall.mount_rule import least_order_bytes
 from carousel.core.recall.report import Cause
-from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.books import MAX_OWNERS, Books
 from carousel.core.recall.steering.needs import WAITING, Need, Party, Refusal
 from carousel.core.recall.steering.room import Room, Welcome
 from carousel.core.recall.steering.scale import Scale
@@ -55,10 +56,14 @@ class Turn:
     campaigns: list[Need | None] = field(default_factory=list)
     cursor: int = 0
     looked_up: int = 0
-    batch_from: int = 0  # the row before which no batch is tried
+    batch_from: float = 0  # the row before which no batch is tried
     news: int = -1  # the cartridge's, when the rows were made
     window: deque[int] | None = None  # the sweep's next debts, if it opens ahead of its reading
     debts: deque[int] = field(default_factory=deque)  # the owner's, in the order to read them
+
+    def look_afresh(self) -> None:
+        """A crowd's files are not tried in batches, which would cost much and fail."""
+        self.looked_up, self.batch_from = 0, math.inf if len(self.campaigns) > MAX_OWNERS else 0
 
 
 class Reading:
@@ -167,7 +172,8 @@ class Reading:
             rows = rows[np.argsort(turns.repeat(np.diff(firsts, append=len(rows))), kind="stable")]
         # The least position that is still to come, from which an interrupted sweep goes on.
         starts = np.minimum.accumulate(positions[rows][::-1])[::-1].copy()
-        turn.cursor, turn.looked_up, turn.batch_from, turn.news = 0, 0, 0, books.news[cartridge]
+        turn.cursor, turn.news = 0, books.news[cartridge]
+        turn.look_afresh()
         return starts, files[rows], numbers[rows], tasks[rows]
 
     def _in_long_gaps(self, files: Ints, may_wait: Flags) -> Flags:
@@ -180,7 +186,7 @@ class Reading:
         return waits.repeat(np.diff(firsts, append=len(files)))
 
     def begin_tranche(self, turn: Turn) -> None:
-        turn.looked_up = turn.batch_from = 0
+        turn.look_afresh()
         turn.skipped.clear()
         if turn.news != self._books.news[turn.cartridge]:
             turn.rows = None
