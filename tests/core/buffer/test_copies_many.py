@@ -1,6 +1,7 @@
 """With tiny portions, a few hundred staged files stand for millions."""
 
 from collections import Counter
+from dataclasses import replace
 
 import pytest
 
@@ -19,9 +20,9 @@ from tests.support.tight_sites import roll_back
 FILES, PORTIONS = 300, Portions(files=20, deletes=6, ready=8)
 
 
-def full_site(tasks=None, shares=(10 * FILES,) * 3, seconds=20_000):
+def full_site(tasks=None, shares=(10 * FILES,) * 3, seconds=20_000, portions=PORTIONS):
     """Every file is staged, and the one slot is taken for a long time."""
-    site = Site(tidy(FILES), shares, pools={"grid": (1, 1)}, portions=PORTIONS)
+    site = Site(tidy(FILES), shares, pools={"grid": (1, 1)}, portions=portions)
     for node in site.nodes.storage.values():
         node.page_copies = 7
     site.submit("reco", tasks or each(range(FILES)), seconds)
@@ -153,8 +154,8 @@ def test_a_spare_that_waits_for_its_turn_is_kept_if_the_other_copy_is_lost():
 
 
 def test_ready_tasks_that_have_lost_their_inputs_are_not_all_dropped_in_one_step(monkeypatch):
-    monkeypatch.setattr(dispatch, "MAX_ASSIGNED_PER_STEP", 10)
-    site = full_site(shares=(30 * FILES, 0, 0))
+    portions = replace(PORTIONS, pairs=10 * dispatch.ATTEMPT_PAIRS)
+    site = full_site(shares=(30 * FILES, 0, 0), portions=portions)
     taken = most_in_a_step(site, monkeypatch, TaskQueues, "take", lambda _, __, most: most)
     site.wait(site.runs[0].start_s + 19_999 - site.now)
     site.nodes.storage["s1"].kill(site.now)

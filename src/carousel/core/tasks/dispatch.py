@@ -37,13 +37,15 @@ from carousel.core.tasks.suspects import set_aside
 from carousel.core.tasks.verdicts import CampaignState
 from carousel.core.tasks.workforce import Workforce
 from carousel.locality import prefetch
+from carousel.protocol import members
+from carousel.protocol.arity import Arity
 from carousel.protocol.worker import Assign, Attempt, Input, Payload, Resources
 
 # Attempts wait on busy workers only while at least this many tasks for each slot of the pool are
 # queued. With fewer, one could wait on one worker while another had nothing to do.
 PREFETCH_BACKLOG = 1 / 8
-MAX_ASSIGNED_PER_STEP = 2_000
-INPUTS_PER_ASSIGNMENT = 16  # of a folder: so many count as one attempt more
+ATTEMPT_PAIRS = 4  # what an attempt with one input costs. Each further input costs one more
+ONE_INPUT = Arity()
 NEWCOMERS = 16  # of a crowd: the latest campaigns, whose priority each step looks at
 MAX_MOVED_ASIDE = 64  # waiting attempts, in a round: each may have fetched its inputs in vain
 TURNS_PER_WORKER = 8  # among groups or owners: the parts in which its free slots are given out
@@ -66,7 +68,8 @@ class Dispatcher:
         self.gate = Gate(context, workforce, room_to_start)
         self._queues, self._workforce = queues, workforce
         self._nearness, self._sharers = Nearness(buffer), Sharers(context, self.gate)
-        self._allowance = 0
+        self._allowance = context.allowance
+        self._last_pool: Pool | None = None  # the one that spent the last step's allowance
         self._workers_seen = 0  # `workers_joined`, at the last step
         self._crowds: defaultdict[str, Crowd] = defaultdict(Crowd)
 
@@ -79,10 +82,10 @@ class Dispatcher:
         if self._workers_seen != self._workforce.workers_joined:
             self._workers_seen = self._workforce.workers_joined
             self.place_outlasting()
-        self._allowance = MAX_ASSIGNED_PER_STEP
+        self._allowance.begin_phase()
         kept = self._serve_reservations(ahead_of_others=True)
         # A task must not go to wait on a busy worker of one pool while another has a free slot.
-        pools = self._workforce.pools.values()
+        pools = self._pools_in_turn()
         for may_wait in (False, True) if len(pools) > 1 else (True,):
             for pool in pools if waiting else ():
                 if not (pool.idle or pool.passed or (may_wait and pool.spare)):
@@ -92,10 +95,18 @@ class Dispatcher:
                 elif queues := self._startable(pool):
                     rank_requests(queues, self._queues.requests)
                     self._offer(pool, queues, may_wait)
+                if self._allowance.is_spent and not self._last_pool:
+                    self._last_pool = pool
         for worker in kept + self._serve_reservations(ahead_of_others=False):
             self._workforce.file(worker)
-        if self._allowance <= 0:
+        if self._allowance.is_spent:
             self._context.wake(self._context.now)
+
+    def _pools_in_turn(self) -> list[Pool]:
+        """One that has spent the allowance goes last, so that it cannot starve the others."""
+        pools, last, self._last_pool = list(self._workforce.pools.values()), self._last_pool, None
+        first = pools.index(last) + 1 if last and last in pools else 0
+        return pools[first:] + pools[:first]
 
     def _serve_reservations(self, *, ahead_of_others: bool) -> list[Worker]:
         """Give free slots to reservations: ahead of other work, one slot of a worker at a time.
@@ -127,10 +138,11 @@ class Dispatcher:
         return list(kept.values())
 
     def _offer(
-        self, pool: Pool, queues: list[TaskQueue], may_wait: bool, most: int = MAX_ASSIGNED_PER_STEP
+        self, pool: Pool, queues: list[TaskQueue], may_wait: bool, most: float = math.inf
     ) -> bool:
         """Give the pool's workers about so many tasks of these, at most. Say if any were taken."""
-        before, floor = self._allowance, max(self._allowance - most, 0)
+        before = self._allowance.left
+        floor = max(before - ATTEMPT_PAIRS * most, 0)
         urgency = urgency_in(pool, queues, self._context.catalog.site.groups)
         for queue in queues:
             queue.begin_step()
@@ -140,7 +152,7 @@ class Dispatcher:
             self._serve(pool, queues, urgency, floor, ahead=False)
         if may_wait and pool.spare and (queues := self._may_wait(pool, queues, urgency)):
             self._serve(pool, queues, urgency, floor, ahead=True)
-        return self._allowance < before
+        return self._allowance.left < before
 
     def _offer_to_crowd(self, pool: Pool, may_wait: bool) -> None:
         """A newcomer to the crowd is first seen at the next line-up, unless it outranks all."""
@@ -306,7 +318,7 @@ class Dispatcher:
         self._workforce.cancel(list(islice(in_the_way, MAX_MOVED_ASIDE)), only_waiting=True)
 
     def _serve(
-        self, pool: Pool, queues: list[TaskQueue], urgency: Urgency, floor: int, *, ahead: bool
+        self, pool: Pool, queues: list[TaskQueue], urgency: Urgency, floor: float, *, ahead: bool
     ) -> None:
         """Go round the workers, giving each its whole part of what is ready in one message, until
         the step's allowance is down to `floor`.
@@ -315,14 +327,14 @@ class Dispatcher:
         keep = int(PREFETCH_BACKLOG * pool.slots) if ahead else 0
         backlog = sum([queue.listed + len(queue.again) for queue in queues]) - keep
         if any(queue.bulk for queue in queues):
-            backlog = MAX_ASSIGNED_PER_STEP
+            backlog = math.ceil(self._allowance.whole / ATTEMPT_PAIRS)
         ids = {queue.id for queue in queues}
         choosy = any(queue.has_needs or queue.breaker.tripped for queue in queues)
         queues.sort(key=urgency)
         refusals = 0
         self._nearness.look_at(pool, queues)
         turns = self._nearness.first_turns(pool, queues, workers)
-        while queues and backlog > 0 and refusals < len(workers) and self._allowance > floor:
+        while queues and backlog > 0 and refusals < len(workers) and self._allowance.left > floor:
             # To find its first, a dict steps over all that have left it. So take many at a time.
             if not turns:
                 turns = list(islice(workers, backlog))[::-1]
@@ -364,7 +376,7 @@ class Dispatcher:
         turn, durable_first, shared = 0, False, urgency is not own_urgency
         kept_s = math.inf  # until it has room for a more urgent task, which small ones would starve
         sharers = self._sharers
-        while turn < len(queues) and not (attempts and self._allowance <= 0):
+        while turn < len(queues) and not (attempts and self._allowance.is_spent):
             may_share = not turn and 0 < len(attempts) < room
             is_sharer = may_share and sharers.bring_forward(queues, worker)
             if (most := 1 if is_sharer else count - len(attempts)) <= 0:
@@ -391,7 +403,7 @@ class Dispatcher:
             if not probing and self._nearness.bring_forward(queue, worker, self._context.now):
                 most = 1
             most = 1 if is_sharer or sharers.note_turn(queue) else most
-            if given := (self._attempts if queue.single else self._wide)(queue, worker, most):
+            if given := self._within_allowance(queue, worker, most):
                 attempts += given
                 if kept_s < math.inf:
                     worker.fill_gap([one.attempt for one in given], self._context.now)
@@ -402,8 +414,7 @@ class Dispatcher:
                     worker.payloads[queue.id] = given[0].revision
                     self._context.send_eager(peer, _payload(queue))
             else:  # a node that goes away can leave millions of ready tasks without an input
-                self._allowance -= most
-                count = count if self._allowance > 0 else len(attempts)
+                count = len(attempts) if self._allowance.is_spent else count
             if queue.bulk or not ready:
                 self._queues.settle(queue)
             if spent := not (ready or queue.again) or queue.load >= queue.max_running:
@@ -411,7 +422,6 @@ class Dispatcher:
             if len(queues) > 1 and (shared or not (turn or spent)):
                 queues[turn:] = sorted(queues[turn:], key=urgency)
         if attempts:
-            self._allowance -= len(attempts)
             # Until it is durable, a step's task could yet come to mean other inputs.
             send = self._context.send if durable_first else self._context.send_eager
             send(peer, Assign(attempts))
@@ -423,13 +433,18 @@ class Dispatcher:
             return not queue.runs and seconds > self._context.durations.stall_s
         return DEADLINE_MARGIN * typical_s <= seconds
 
-    def _wide(self, queue: TaskQueue, worker: Worker, most: int) -> list[Attempt]:
-        """Do as `_attempts`, but take one folder at a time, and charge the step for its files."""
-        arity = queue.campaign.root.facts.declared.arity
-        if not (arity and arity.folders):
-            return self._attempts(queue, worker, most)
-        given = self._attempts(queue, worker, 1)
-        self._allowance -= sum([len(it.inputs) for it in given]) // INPUTS_PER_ASSIGNMENT
+    def _within_allowance(self, queue: TaskQueue, worker: Worker, most: int) -> list[Attempt]:
+        """Do as `_attempts`, for no more tasks than the turn has time for, and charge it."""
+        root, allowance = queue.campaign.root, self._allowance
+        arity, tasks = root.facts.declared.arity or ONE_INPUT, queue.campaign.tasks
+        if is_wide := arity.most > 1 or not queue.single:
+            width = max(arity.most, len(tasks.inputs) // max(tasks.count, 1))
+            most = 1 if arity.folders else min(most, max(int(allowance.left) // width, 1))
+        given = self._attempts(queue, worker, most)
+        allowance.spend(ATTEMPT_PAIRS * (len(given) or most))
+        if is_wide:  # a bundle stands for its members until the attempt is sent
+            own = arity.most if members.FIELD in root.tasks.columns else 1
+            allowance.spend(sum([len(it.inputs) + own - 2 for it in given]))
         return given
 
     def _attempts(self, queue: TaskQueue, worker: Worker, most: int) -> list[Attempt]:
