@@ -41,8 +41,7 @@ def _with_small_portions(settings: Settings, nodes: Nodes) -> Settings:
         return settings
     for node in nodes.storage.values():
         node.page_copies = rng.choice([1, 2, 5])
-    sizes = [rng.choice([1, 3, 10]) for _ in range(3)]
-    return replace(settings, portions=Portions(*sizes, pairs=rng.choice([4, 16, 64])))
+    return replace(settings, portions=Portions(*(rng.choice([1, 3, 10]) for _ in range(3))))
 
 
 def _with_requests(settings: Settings) -> Settings:

@@ -20,6 +20,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.plan.certificate import Split, fit_by_turn, gap_bytes
 from carousel.core.plan.demand import Demand, Ints, distinct, ranks, sums
 from carousel.core.plan.joins import Joins
+from carousel.core.plan.parts import PART_FILES
 
 # An order that needs less of the buffer than this is good enough, and gets the room to outlast the
 # loss of a node too: nodes fill evenly, so the others then have that much less to spare.
@@ -313,9 +314,16 @@ class Guard:
     def _review(self) -> None:
         """Drop the turns that have finished, and look further ahead in their place."""
         turns, front = len(self._fallback.task), self._unfinished(self._front)
+        most = FRONT_TURNS  # it doubles, since a suspension finishes millions of turns at once
         while len(front) < FRONT_TURNS and self._seen < turns:
-            more = np.arange(self._seen, min(self._seen + FRONT_TURNS, turns))
-            front, self._seen = np.r_[front, self._unfinished(more)], self._seen + len(more)
+            more = np.arange(self._seen, min(self._seen + most, turns))
+            found, self._seen = self._unfinished(more), self._seen + len(more)
+            if len(found) > FRONT_TURNS:
+                found, self._seen = found[:FRONT_TURNS], found.item(FRONT_TURNS)
+            front, most = (
+                np.r_[front, found],
+                FRONT_TURNS if len(found) else min(2 * most, PART_FILES),
+            )
         head = int(front[0]) if len(front) else turns
         passed = self._head + 1 + np.flatnonzero(self._bytes_due[self._head + 1 : head + 1])
         self._add_all(passed, -self._bytes_due[passed])
@@ -325,7 +333,8 @@ class Guard:
     def _unfinished(self, turns: Ints) -> Ints:
         owner, task = self._fallback.campaign[turns], self._fallback.task[turns]
         unfinished = np.zeros(len(turns), np.bool_)
-        for number in np.unique(owner).tolist():
-            campaign, its = self._campaigns[number], owner == number
-            unfinished[its] = campaign.active & (campaign.state[task[its]] <= LAST_CLAIMING)
+        for number in distinct(owner).tolist():
+            if (campaign := self._campaigns[number]).active:
+                its = owner == number
+                unfinished[its] = campaign.state[task[its]] <= LAST_CLAIMING
         return turns[unfinished]
