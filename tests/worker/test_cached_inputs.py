@@ -1,18 +1,22 @@
 """With `in_place`, tasks read shared inputs where the worker has cached them, and can harm none."""
 
 import asyncio
+import os
 import sys
 import zlib
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from carousel.protocol.shell import FUNCTION
 from carousel.protocol.worker import Input
+from carousel.transfer.wire import Reply
 from carousel.worker import in_place, staging
 from carousel.worker.inherited_state import InheritedState
 from carousel.worker.orders import Source
+from carousel.worker.outcomes import NoResult
 from tests.support.batch_systems import installed
 from tests.support.bench import REFUSED, WAITS, needs_namespaces
 from tests.support.images import make_image
@@ -152,14 +156,7 @@ async def test_a_function_that_stays_up_gets_each_tasks_mount(bench, hot, tmp_pa
     assert len(said) == 1 and said.pop().startswith(DARK + b" ro ")
 
 
-def test_a_file_is_summed_once_and_again_when_that_is_due(tmp_path, monkeypatch):
-    clock, sums, new_sum = [0.0], [], in_place.streams.Adler32
-
-    def slow_sum():
-        clock[0] += 1
-        sums.append(new_sum())
-        return sums[-1]
-
+def test_a_file_is_summed_for_each_task(tmp_path, monkeypatch):
     def links() -> bool:
         (tmp_path / "input").unlink(missing_ok=True)
         source = Source("", str(path), zlib.adler32(DARK), True)
@@ -168,12 +165,29 @@ def test_a_file_is_summed_once_and_again_when_that_is_due(tmp_path, monkeypatch)
         reader.check()
         return is_linked
 
-    monkeypatch.setattr(in_place.streams, "Adler32", slow_sum)
-    monkeypatch.setattr(in_place, "time", type("Clock", (), {"monotonic": lambda: clock[0]}))
     (path := tmp_path / "cached").write_bytes(DARK)
     monkeypatch.setattr(in_place, "_stamp", lambda _: (len(DARK),))
-    reader = in_place.InPlace(InheritedState([], False), True)
-    assert links() and links() and len(sums) == 1
+    reader = in_place.InPlace(InheritedState([], False), True, "", False)
+    assert links() and links()
     path.write_bytes(b"dirk")  # as rot does, with no trace in the inode
-    clock[0] += in_place.TRUST_FACTOR
     assert not links() and not (tmp_path / "input").exists()
+
+
+@pytest.mark.parametrize("is_cached", [False, True], ids=["staged", "cached"])
+def test_a_change_between_two_runners_voids_the_attempt(tmp_path, monkeypatch, is_cached):
+    monkeypatch.setattr(in_place, "ReadOnlyMounts", Mock())
+    monkeypatch.setattr(in_place.hiding, "is_read_only", lambda _: True)
+    first, second = (in_place.InPlace(InheritedState([], False), True, "", False) for _ in "12")
+    (file := tmp_path / "copy.ok").write_bytes(DARK)
+    (folder := tmp_path / "1").mkdir()
+    wanted, path, adler32 = Input(1, 1, "s1", len(DARK), True), f"{folder}/a", zlib.adler32(DARK)
+    if is_cached:
+        assert first.link_cached(wanted, Source("", str(file), adler32, True), path)
+    else:
+        assert first.link(wanted, Reply(adler32=adler32, path=bytes(file)), path)
+    first.hand_over(str(folder))
+    file.write_bytes(bytes(len(DARK)))
+    os.utime(file, (0, 0))
+    second.show(str(folder), [path])
+    with pytest.raises(NoResult, match="input"):
+        second.check()

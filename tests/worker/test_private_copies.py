@@ -123,9 +123,8 @@ async def test_a_copy_that_is_harmed_while_idle_is_not_passed_on(bench, hot, har
     assert await shell(bench, hot) == DARK and len(idle(bench)) == 1
 
 
-async def test_rot_is_found_once_the_sum_is_due(bench, hot, monkeypatch):
+async def test_rot_is_found_before_the_next_task(bench, hot, monkeypatch):
     await shell(bench, hot)
-    monkeypatch.setattr(private_copies, "TRUSTED_S", 0)
     monkeypatch.setattr(  # as with rot, the kernel reports nothing
         private_copies.PrivateCopies, "_move_if_untouched", lambda _, __, *x: shutil.move(*x)
     )

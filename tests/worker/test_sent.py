@@ -2,6 +2,8 @@
 
 import asyncio
 import hashlib
+import os
+import sys
 
 import pytest
 from aiohttp import web
@@ -12,6 +14,7 @@ from carousel.coordinator import sent as serving
 from carousel.net import http
 from carousel.protocol import attachments
 from carousel.protocol.commands import Sent
+from carousel.protocol.shell import FUNCTION
 from carousel.worker import sent as fetching
 from carousel.worker.outcomes import NoResult
 from tests.support.sites import make_site
@@ -86,3 +89,48 @@ async def test_neither_a_damaged_attachment_nor_another_blob_reaches_a_task(rig,
         with pytest.raises(NoResult) as raised:
             await rig.read(rig.worker(sent.sha256), sent)
         assert raised.value.outcome == "returned"
+
+
+# It says what its card was, as the call began, and then does what its input says.
+RECO = """
+import os
+from pathlib import Path
+card = Path(os.environ["CAROUSEL_SENT"], "card")
+{on_import}
+def run(task):
+    (task.output / "x").write_text(f"{{os.getpid()}} {{card.read_text()}}")
+    exec(task.input.read_text())
+"""
+
+
+@pytest.fixture
+def call(rig, bench, tmp_path):
+    bench.runner._sent = rig.worker("w")
+
+    async def calling(code, on_import="", **fields):
+        sent = {"card": await rig.send(b"run=@@")}
+        sent["reco.py"] = await rig.send(RECO.format(on_import=on_import).encode())
+        inputs, env = (
+            [bench.storage.stage(code.encode())],
+            {"PATH": os.path.dirname(sys.executable)},
+        )
+        made = await bench.run(FUNCTION, "reco:run", inputs=inputs, env=env, sent=sent, **fields)
+        return made["x"].decode().split()
+
+    return calling
+
+
+@pytest.mark.parametrize("edit", ["card.write_text('run=01')", "card.unlink()"])
+async def test_a_function_never_gets_a_sent_file_that_an_earlier_call_has_changed(call, edit):
+    said = [await call(code) for code in ("pass", edit, "pass", "pass")]
+    assert [card for _, card in said] == ["run=@@"] * 4
+    assert said[0] == said[1] != said[2] == said[3]
+
+
+async def test_an_import_may_change_a_sent_file_but_no_later_import_sees_that(call):
+    edit = "card.write_text(card.read_text() + '+')"
+    assert (first := await call("pass", edit)) == await call("pass", edit)
+    with pytest.raises(NoResult) as raised:
+        await call("pass", edit, tries=1)  # which needs a new process
+    assert raised.value.outcome == "returned"
+    assert (await call("pass", edit, tries=1))[1] == first[1] == "run=@@+"

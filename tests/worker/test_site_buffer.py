@@ -1,7 +1,9 @@
 """No command can write to the site's disk, if that is the buffer."""
 
+import os
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
@@ -93,3 +95,43 @@ def test_such_a_worker_runs_no_task_once_a_writable_disk_has_appeared(site, tmp_
 def test_a_scratch_on_that_disk_is_refused(site):
     with pytest.raises(BadInput, match="another --scratch"):
         CommandRunner("id", site.cluster.site_buffer / "tmp", 100, {}, site=site)
+
+
+# Shows a file as a runner does, and waits while the test plays a program that a daemon has started.
+SHOW = """
+import os, sys, zlib
+from carousel.protocol.worker import Input
+from carousel.transfer.wire import Reply
+from carousel.worker import hiding
+from carousel.worker.in_place import InPlace
+from carousel.worker.inherited_state import InheritedState
+
+disk, folder, *paths = sys.argv[1:]
+is_exposed = bool(hiding.writable_ways(disk))
+hiding.cover([], "")
+hiding.freeze_tree(disk)
+reader = InPlace(InheritedState([], True), True, disk, is_exposed)
+found = Reply(adler32=zlib.adler32(b"raw\\n"), path=os.fsencode(f"{disk}/a"))
+for path in paths:
+    os.makedirs(os.path.dirname(path), exist_ok=True)
+    assert reader.link(Input(0, 1, "s1", 4, False), found, path)
+reader.show(folder, paths)
+print(*(open(path).read().strip() for path in paths), flush=True)
+sys.stdin.read()
+reader.check()
+"""
+
+
+def test_a_process_outside_the_task_can_read_its_input_but_not_change_the_archive(site, tmp_path):
+    disk, folder = site.cluster.site_buffer, tmp_path / "scratch/1"
+    paths = [folder / "in/0/a", folder / "in/0/below/a"]
+    words = [*AS_ROOT, sys.executable, "-c", SHOW, disk, folder, *paths]
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as runner:
+        assert runner.stdout.readline() == b"raw raw\n"
+        for path in paths:
+            assert path.read_text() == "raw\n"
+            for way in (path, os.path.realpath(path)):
+                with pytest.raises(OSError):
+                    Path(way).write_text("stamped")
+    assert not runner.returncode and (disk / "a").read_text() == "raw\n"
+    assert not any(map(os.path.exists, paths))  # for a process that outlives the task

@@ -87,6 +87,7 @@ class AttemptRunner:
             self._transfers = transfers.Transfers(path, proxy)
         hidden, self._cannot_hide = list(map(os.fsdecode, setup.hidden)), ""
         site_buffer = os.fsdecode(setup.site_buffer)
+        is_exposed = bool(site_buffer and hiding.writable_ways(site_buffer))
         try:
             if hidden and not setup.landlock:
                 hiding.cover(hidden, setup.label)
@@ -98,7 +99,7 @@ class AttemptRunner:
             self._cannot_hide = str(error)
         has_own_mounts = bool(hidden) and not (setup.landlock or self._cannot_hide)
         self._inherited = inherited_state.InheritedState(hidden, has_own_mounts)
-        self._in_place = InPlace(self._inherited, has_own_mounts, site_buffer)
+        self._in_place = InPlace(self._inherited, has_own_mounts, site_buffer, is_exposed)
         self._unguarded = "" if has_own_mounts else site_buffer
         self._signals = select.poll()
         self._signals.register(self._woken, select.POLLIN)
@@ -202,11 +203,13 @@ class AttemptRunner:
             and self._worker_socket.held
             and self._worker_socket.held.made
         )
+        if self._resident and not self._resident.has_sound_files():
+            self._decline(begin.folder)  # the next runner gets the sent files anew
         if not goes_on:
-            self._check_fitness()
+            self._check_fitness(begin.folder)
         order = program.order(begin.folder, values, call, go.gpus)
         order.may_halt = attempt.number < HALTED_ATTEMPTS
-        has_new_buffer = self._in_place.show(begin.folder, attempt.inputs, values.inputs)
+        has_new_buffer = self._in_place.show(begin.folder, values.inputs)
         self._wrap, lacks_binds = None, False
         if container := program.container:
             self._wrap = partial(container.around, scratch=os.path.dirname(begin.folder))
@@ -304,9 +307,13 @@ class AttemptRunner:
                     return source.adler32
         return None
 
-    def _check_fitness(self) -> None:
+    def _decline(self, attempts_folder: str) -> None:
+        self._in_place.hand_over(attempts_folder)
+        self._worker_socket.send_last(orders.Declined())
+
+    def _check_fitness(self, attempts_folder: str = "") -> None:
         if self._inherited.has_changed():
-            self._worker_socket.send_last(orders.Declined())
+            self._decline(attempts_folder)
         if self._signals.poll(0):  # they came before this command's time
             reaping.take_signals(self._woken)
 

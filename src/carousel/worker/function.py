@@ -6,8 +6,11 @@ That process is started, hidden and traced as any command is. `function_host` is
 import marshal
 import os
 import socket
+import stat
+import zlib
 from collections.abc import Callable
 from contextlib import suppress
+from io import FileIO
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -42,6 +45,14 @@ class Resident:
         os.mkdir(self._home)
         with suppress(FileNotFoundError):
             os.rename(f"{first_folder}/sent", f"{self._home}/sent")
+        self._as_sent = self._as_imported = _state_of(f"{self._home}/sent")
+
+    def has_sound_files(self) -> bool:
+        """Whether the next call would get the sent files as the first did. A process that lives
+        has them as its import left them, and a new one needs them as they were sent.
+        """
+        expected = self._as_imported if self._living else self._as_sent
+        return not self._as_sent or _state_of(f"{self._home}/sent") == expected
 
     @property
     def pids(self) -> list[int]:
@@ -56,7 +67,8 @@ class Resident:
         """Each call is made with what the import has left, so the import's failures count too."""
         if "CAROUSEL_SENT" in order.env:
             order.env["CAROUSEL_SENT"] = f"{self._home}/sent"
-        is_new = not self._living
+        if (is_new := not self._living) and not self.has_sound_files():
+            raise NoResult("returned", "the last import of the function has changed a sent file")
         tree, line = self._living = self._living or self._bring_to_life(order)
         request, reply = marshal.dumps([order.cwd, order.env, values.given], MARSHAL_VERSION), b""
         # Sending must not block, since the process reads nothing until its runner tends it.
@@ -66,6 +78,7 @@ class Resident:
         if is_new:
             tree.follow(order, remind, line.fileno())
             tree.keep_failures()
+            self._as_imported = _state_of(f"{self._home}/sent")
         called = False
         if not is_new or _heard(line) == function_host.IMPORTED:
             with suppress(ConnectionError):
@@ -109,6 +122,23 @@ class Resident:
         self._living, self.size_bytes, self.cpu_s = None, 0, 0
         line.close()
         return tree.end(order)
+
+
+def _state_of(path: str) -> list[object]:
+    """List all names, modes and sums at or below a path. Python's compiled files do not count."""
+    try:
+        state: list[object] = [path, (found := os.lstat(path)).st_mode]
+        if stat.S_ISDIR(found.st_mode):
+            for name in sorted({*os.listdir(path)} - {"__pycache__"}):
+                state += _state_of(f"{path}/{name}")
+        elif stat.S_ISREG(found.st_mode):
+            with FileIO(path) as file:
+                state += found.st_size, zlib.crc32(file.readall())
+        elif stat.S_ISLNK(found.st_mode):
+            state.append(os.readlink(path))
+    except OSError:
+        return []
+    return state
 
 
 def _heard(line: socket.socket) -> bytes:

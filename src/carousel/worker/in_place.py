@@ -5,15 +5,18 @@ the command, a read-only mount covers the link (see read_only.py). The runner al
 whole buffer read-only in its own namespace, which no command can undo.
 
 The node may delete a copy at any time, and empties it so that the cap holds. A cached file can be
-changed from outside. So an attempt counts only if all such files outlast the command unchanged.
+changed from outside. So each file is stamped and summed for each attempt, and the attempt counts
+only if those very stamps outlast the command, whichever runner runs it.
 """
 
 import contextlib
+import marshal
 import os
 import threading
 import time
 from collections.abc import Sequence
 from io import FileIO
+from pathlib import Path
 
 from carousel.common import streams
 from carousel.net import native
@@ -28,20 +31,21 @@ from carousel.worker.read_only import ReadOnlyMounts
 UNUSED_S = 2.0  # after which a mount goes, since it keeps a stopped node's disk in use
 UNUSED_BY_READER_S = 600.0  # likewise, if the next task may want it again
 SETTLED = ".ok"  # a copy with any other ending is about to be renamed
-# An unchanged file is summed again after so many times as long as its last sum took, to find rot.
-TRUST_FACTOR = 100
+STAMPS = "stamps"  # in the folder of an attempt that one runner leaves to another
 
 Stamp = tuple[int, ...]  # a file's size, inode and times, and whether an HSM may have evicted it
 
 
 class InPlace:
-    def __init__(self, inherited: InheritedState, may_mount: bool, site_buffer: str = "") -> None:
+    def __init__(
+        self, inherited: InheritedState, may_mount: bool, site_buffer: str, is_exposed: bool
+    ) -> None:
+        """`is_exposed` says that the site's disk is writable outside this runner's namespace."""
         self._inherited, self._may_mount = inherited, may_mount
-        self._site_buffer = site_buffer
+        self._site_buffer, self._is_exposed = site_buffer, is_exposed
         self._lock = threading.Lock()  # inputs are linked on several threads
         self._staged: dict[str, Stamp] = {}  # the present attempt's copies, by their own path
         self._cached: dict[str, Stamp] = {}  # likewise its cached files
-        self._trusted_until: dict[tuple[str, Stamp, int | None], float] = {}
         self._buffers: dict[str, float] = {}  # that are mounted, and when each was last used
         self._buffers_shown = 0
         self._mounts: ReadOnlyMounts | None = None
@@ -50,12 +54,13 @@ class InPlace:
     def link(self, wanted: Input, found: Reply, path: str) -> bool:
         """Link `path` to the copy that its node has found, if that is in sight, safe and sound."""
         copy = os.fsdecode(found.path)
-        with contextlib.suppress(OSError), self._opened(copy, wanted.size) as file:
-            if self._is_sound(copy, file, found.adler32):
+        with contextlib.suppress(OSError), self._opened(copy) as file:
+            stamp = _stamp(file)
+            if stamp[0] == wanted.size and has_sum(file, found.adler32):
                 _clear(path)
                 os.symlink(copy, path)
+                self._staged.setdefault(copy, stamp)
                 return True
-        self._staged.pop(copy, None)
         return False
 
     def link_cached(self, wanted: Input, source: Source, path: str) -> bool:
@@ -64,10 +69,10 @@ class InPlace:
             return False
         with contextlib.suppress(OSError), FileIO(source.path) as file:
             stamp = _stamp(file)
-            if stamp[0] == wanted.size and self._is_sound(source.path, file, source.adler32):
+            if stamp[0] == wanted.size and has_sum(file, source.adler32):
                 _clear(path)
                 os.symlink(source.path, path)
-                self._cached[source.path] = stamp
+                self._cached.setdefault(source.path, stamp)
                 return True
         return False
 
@@ -78,7 +83,12 @@ class InPlace:
                 hiding.share_mounts()
             self._shares_mounts = True
 
-    def show(self, folder: str, inputs: list[Input], paths: Sequence[str]) -> bool:
+    def hand_over(self, folder: str) -> None:
+        """Leave the stamps of an attempt's linked inputs to the runner that takes it over."""
+        if self._staged or self._cached:
+            Path(folder, STAMPS).write_bytes(marshal.dumps((self._staged, self._cached)))
+
+    def show(self, folder: str, paths: Sequence[str]) -> bool:
         """Mount over the inputs that are links, also if another runner has made the links.
 
         Return whether a buffer has been made read-only since the last call. A container that is
@@ -86,16 +96,10 @@ class InPlace:
         """
         if not self._may_mount:
             return False
-        links = []
-        for wanted, path in zip(inputs, paths, strict=True):
-            if os.path.islink(path):
-                links.append(path)
-                if os.path.dirname(target := os.readlink(path)) != os.path.dirname(folder):
-                    self._take_over(target, wanted.size)
-                elif target not in self._cached:
-                    self._cached[target] = _present_stamp(target)
-        if links:
-            self._mounts = ReadOnlyMounts(folder)
+        if links := list(filter(os.path.islink, paths)):
+            if not (self._staged or self._cached):
+                self._take_over(folder)
+            self._mounts = ReadOnlyMounts(folder, self._is_exposed)
             try:
                 with self._inherited.mounting():
                     self._mounts.add(links)
@@ -125,10 +129,12 @@ class InPlace:
             if not is_used and time.monotonic() > used_at + patience_s:
                 self._inherited.spoil()
 
-    def _take_over(self, copy: str, size_bytes: int) -> None:
+    def _take_over(self, folder: str) -> None:
+        self._staged, self._cached = marshal.loads((path := Path(folder, STAMPS)).read_bytes())
+        path.unlink()
         try:
-            if copy not in self._staged:
-                self._opened(copy, size_bytes).close()
+            for copy in self._staged:
+                self._opened(copy).close()
         except OSError as error:
             raise NoResult("input", "input gone", str(error)) from None
 
@@ -142,24 +148,8 @@ class InPlace:
             if _present_stamp(path) != stamp:
                 raise NoResult("worker", "a cached input changed on the worker's disk", path)
 
-    def _is_sound(self, path: str, file: FileIO, adler32: int | None) -> bool:
-        """Compare the file's sum, unless this runner has done so lately and it is unchanged."""
-        key, began = (path, _stamp(file), adler32), time.monotonic()
-        if began < self._trusted_until.get(key, 0):
-            return True
-        checksum = streams.Adler32()
-        while native.sum_more(file.fileno(), checksum):
-            pass
-        if checksum.value != adler32:
-            return False
-        with self._lock:
-            now = time.monotonic()
-            trusted = {each: until for each, until in self._trusted_until.items() if until > now}
-            self._trusted_until = trusted | {key: now + TRUST_FACTOR * (now - began)}
-        return True
-
-    def _opened(self, copy: str, size_bytes: int) -> FileIO:
-        """Open a copy through a mount that takes no write, and note how it stands."""
+    def _opened(self, copy: str) -> FileIO:
+        """Open a copy through a mount that takes no write."""
         is_at_site = self._site_buffer and os.path.realpath(copy).startswith(
             f"{self._site_buffer}/"
         )
@@ -172,12 +162,14 @@ class InPlace:
                     hiding.freeze(folder, folder)
             if is_writable or folder in self._buffers:
                 self._buffers[folder] = time.monotonic()
-        file = FileIO(copy)
-        self._staged[copy] = stamp = _stamp(file)
-        if stamp[0] != size_bytes:
-            file.close()
-            raise OSError(f"{copy} has changed in size")
-        return file
+        return FileIO(copy)
+
+
+def has_sum(file: FileIO, adler32: int | None) -> bool:
+    checksum = streams.Adler32()
+    while native.sum_more(file.fileno(), checksum):
+        pass
+    return checksum.value == adler32
 
 
 def _clear(path: str) -> None:

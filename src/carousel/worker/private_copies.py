@@ -3,8 +3,9 @@
 Each task thus has a file of its own, with which it may do anything, and a worker makes about one
 copy for each slot. No privilege is needed. journal/shared-inputs.md has the other designs.
 
-A copy counts as untouched only on the kernel's word. Its times would not do: they are coarse, and
-a write through a mapping need not change them.
+Each task's copy is summed, since rot leaves no other trace. A sum is too weak to find what a task
+has done, so a copy must also be untouched. It counts as untouched only on the kernel's word.
+Its times would not do: they are coarse, and a write through a mapping need not change them.
 
 - An inotify watch ends at the first open for writing, change of attributes, or further link.
 - A write lease is granted only while no other process has the file open or mapped. On overlayfs
@@ -23,15 +24,15 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from io import FileIO
 from pathlib import Path
 
-from carousel.common import streams
 from carousel.common.waits import in_thread
+from carousel.worker.in_place import has_sum
 from carousel.worker.orders import Source
 
 IDLE_S = 10.0  # after which a copy that no task has taken is removed
 REVIEW_S = 1.0  # so long may idle copies exceed the cache's free room
-TRUSTED_S = 30.0  # after which an untouched copy is summed again, to find rot
 IN_MODIFY, IN_ATTRIB, IN_CLOSE_WRITE, IN_DONT_FOLLOW, IN_ONESHOT = 2, 4, 8, 1 << 25, 1 << 31
 UNTIL_TOUCHED = IN_MODIFY | IN_ATTRIB | IN_CLOSE_WRITE | IN_DONT_FOLLOW | IN_ONESHOT
 
@@ -47,7 +48,6 @@ class PrivateCopy:
     size_bytes: int
     watch: int  # negative if the kernel has given none
     written_ns: int  # shows what another machine writes to a shared file system
-    summed_at: float
     idle_path: str = ""
     idle_since: float = 0
 
@@ -69,17 +69,16 @@ class PrivateCopies:
             copy = idle.pop()
             if not self._move_if_untouched(copy, copy.idle_path, path):
                 await in_thread(partial(_remove, [copy.idle_path]))
-            elif time.monotonic() < copy.summed_at + TRUSTED_S:
-                return copy
             elif await in_thread(partial(_is_sound, path, copy.size_bytes, cached.adler32)):
-                copy.summed_at = time.monotonic()
                 return copy
+            else:
+                log.warning("a copy of %s has rotted on this worker's disk", cached.path)
         return None
 
     def watch(self, cached: Source, path: str) -> PrivateCopy:
         """Begin to watch a copy that has just been made and summed, and that no task has seen."""
         watch, found = self._watch(path), os.stat(path)
-        return PrivateCopy(cached.path, found.st_size, watch, found.st_mtime_ns, time.monotonic())
+        return PrivateCopy(cached.path, found.st_size, watch, found.st_mtime_ns)
 
     def take_back(self, copy: PrivateCopy, path: str) -> None:
         """Keep the copy for another task if it lies untouched at `path`. Otherwise leave it."""
@@ -145,7 +144,9 @@ class PrivateCopies:
 
 
 def _is_sound(path: str, size_bytes: int, adler32: int | None) -> bool:
-    return (os.stat(path).st_size, streams.adler32_of(path)) == (size_bytes, adler32)
+    with contextlib.suppress(OSError), FileIO(path) as file:
+        return os.fstat(file.fileno()).st_size == size_bytes and has_sum(file, adler32)
+    return False
 
 
 def _remove(paths: list[str]) -> None:

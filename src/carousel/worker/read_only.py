@@ -2,7 +2,10 @@
 
 Each is a read-only bind mount at the input's path, in the runner's own mount namespace. What lies
 under a mount is never an empty file: a process outside the namespace, such as Docker's daemon, sees
-the symbolic link that the input was before. journal/read-only-inputs.md says why.
+a symbolic link. journal/read-only-inputs.md says why.
+
+No such link is a way to write to the archive. Where the machine lets the site's disk be written,
+the link leads back into the runner's namespace, to the mount that covers it.
 """
 
 import os
@@ -20,8 +23,8 @@ VIEW = "view"  # in an attempt's folder: what is mounted over the linked inputs'
 class ReadOnlyMounts:
     """One attempt's mounts. Descriptors keep track of them, since a command may rename folders."""
 
-    def __init__(self, folder: str) -> None:
-        self._folder = folder
+    def __init__(self, folder: str, is_exposed: bool) -> None:
+        self._folder, self._is_exposed = folder, is_exposed
         self._roots: list[int] = []  # of the mounts that `remove` has to detach
 
     def add(self, links: Sequence[str]) -> None:
@@ -31,8 +34,10 @@ class ReadOnlyMounts:
         Each source is read-only already, so the mount is too from its first moment. A later remount
         would not reach the copy of the mount that a running container gets.
         """
-        for folder in dict.fromkeys(map(os.path.dirname, links)):
-            self._cover(folder)
+        folders = {Path(link).parent for link in links}
+        for folder in sorted(folders):
+            if folders.isdisjoint(folder.parents):  # a cover takes in all that lies below
+                self._cover(str(folder))
 
     def remove(self) -> None:
         while self._roots:
@@ -49,6 +54,10 @@ class ReadOnlyMounts:
             Path(in_view).touch()
 
         shutil.copytree(folder, view, copy_function=make_mount_point)
+        for link in filter(os.path.islink, sources):
+            if self._is_exposed and sources[link] == os.readlink(link):  # it leaves the scratch
+                os.unlink(link)
+                os.symlink(f"/proc/{os.readlink('/proc/self')}/root{link}", link)
         hiding.bind(view, folder)
         self._roots.append(os.open(folder, os.O_PATH))
         for path, source in sources.items():
