@@ -275,6 +275,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [names-by-job](names-by-job.md) | The renames, with a key from old names to new |
 | [short-steps](short-steps.md) | Short steps |
 | [downloads](downloads.md) | Downloads: the client is its request's only worker |
+| [copies-and-absence](copies-and-absence.md) | Snakemake's files, editions, and what may pass for absent |
 | [small-files-and-the-lock](small-files-and-the-lock.md) | `get` and mounted archives waited for the interpreter lock |
 | [figures-of-0.6.0](figures-of-0.6.0.md) | The data path's targets at 0.6.0, and the cause of each miss |
 | [reductions](reductions.md) | Reductions: a chain of ordinary steps |

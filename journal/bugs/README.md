@@ -1157,6 +1157,38 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [kept-mapping-sees-next-input](kept-mapping-sees-next-input.md) | A mapping that a function kept showed the next task's input |
 | [site-disk-released-by-many](site-disk-released-by-many.md) | The site's disk: a claimed file was released, and a stub passed for its file |
 | [members-and-copies-outlive-changes](members-and-copies-outlive-changes.md) | Members and local copies outlived changes of the archive |
+| [snakemake-deletes-local-file](snakemake-deletes-local-file.md) | Snakemake deleted a user's input |
+| [snakemake-deletes-output-in-input-folder](snakemake-deletes-output-in-input-folder.md) | Snakemake deleted an output in a folder that a rule read |
+| [snakemake-drops-side-outputs](snakemake-drops-side-outputs.md) | Snakemake left undeclared outputs in its own folder |
+| [snakemake-resumed-checkpoint-is-empty](snakemake-resumed-checkpoint-is-empty.md) | A resumed workflow saw none of its checkpoint's files |
+| [warm-cache-loses-files](warm-cache-loses-files.md) | Files in a kept cache passed for absent |
+| [cleared-cache-reads-as-zeros](cleared-cache-reads-as-zeros.md) | An emptied cache made Zarr read fill values |
+| [retired-chunk-reads-as-zeros](retired-chunk-reads-as-zeros.md) | Zarr read a retired chunk as its fill value |
+| [corrected-file-stops-cache](corrected-file-stops-cache.md) | One corrected file failed a kept cache's whole request |
+| [forked-reader-hangs](forked-reader-hangs.md) | A forked process hung at its first file |
+| [pool-leaves-caches-behind](pool-leaves-caches-behind.md) | Each process of a pool fetched all files, and left its cache |
+| [double-star-fails-in-fsspec](double-star-fails-in-fsspec.md) | fsspec's `**/` was refused |
+| [listing-mixes-folders-with-like-names](listing-mixes-folders-with-like-names.md) | A folder's listing had the files of one that looks the same |
+| [indexed-tar-passes-for-folder](indexed-tar-passes-for-folder.md) | An indexed tar passed for a folder |
+| [member-needs-tmpfile](member-needs-tmpfile.md) | A deflated member could not be fetched to FUSE |
+| [xarray-ignores-decode-cf](xarray-ignores-decode-cf.md) | xarray ignored `decode_cf=False` |
+| [map-with-several-files-a-task-ignores-list-order](map-with-several-files-a-task-ignores-list-order.md) | `map` sorted a list of files before it grouped them |
+| [corrected-tar-keeps-old-index](corrected-tar-keeps-old-index.md) | A corrected tar of the same size kept its index |
+| [unindexed-bundle-with-another-suffix](unindexed-bundle-with-another-suffix.md) | A pattern passed over an unindexed bundle with an odd suffix |
+| [member-pattern-minds-accents](member-pattern-minds-accents.md) | A pattern missed members with macOS's accents |
+| [member-gets-bundles-companion](member-gets-bundles-companion.md) | A member got the shared file beside its bundle |
+| [one-bad-bundle-loses-whole-index](one-bad-bundle-loses-whole-index.md) | One bad bundle kept all others out of the index |
+| [incremental-tar-gets-wrong-names](incremental-tar-gets-wrong-names.md) | Members of an incremental tar got wrong names |
+| [zip-names-are-garbled](zip-names-are-garbled.md) | Names in a zip of Info-ZIP were garbled |
+| [damaged-zip-loses-members](damaged-zip-loses-members.md) | A damaged zip was indexed with one of three members |
+| [members-of-format-4-cannot-be-read](members-of-format-4-cannot-be-read.md) | Indexes and tasks of members from format 4 could not be read |
+| [viewers-search-of-members-swells-the-leader](viewers-search-of-members-swells-the-leader.md) | A search of members swelled the leader |
+| [search-of-members-fails-with-no-index](search-of-members-fails-with-no-index.md) | A search for all members failed with no index |
+| [correct-ignores-a-rewrite-of-the-same-size](correct-ignores-a-rewrite-of-the-same-size.md) | `inventory correct` ignored a rewrite at the same size |
+| [get-names-only-twenty-files](get-names-only-twenty-files.md) | `get` named only 20 of the files that failed |
+| [folder-gains-a-file-unseen](folder-gains-a-file-unseen.md) | A redo left out a file that its folder had gained |
+| [folder-table-drops-dataset](folder-table-drops-dataset.md) | A table of folders lost its column `dataset` |
+| [closing-leases-drops-commit](closing-leases-drops-commit.md) | Closing the leases gave up on a commit after 30 s |
 | [map-misses-changes](map-misses-changes.md) | `map` missed changes to a sent module |
 | [mention-of-inputs-passes-for-reading](mention-of-inputs-passes-for-reading.md) | A mention of the other inputs passed for reading them |
 | [usual-list-learns-from-cut-inputs](usual-list-learns-from-cut-inputs.md) | The usual list was learned from cut inputs |

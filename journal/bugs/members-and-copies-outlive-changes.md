@@ -18,4 +18,4 @@ So `correct` now says that it needs the file's `adler32`, and the manual says so
 
 **Cost.** A bundle that is retired and added again needs a new index and a new campaign. Snakemake reads each kept copy once more.
 
-**Left.** A bundle with no index is known only by the suffix `.tar` or `.zip`, and only if the pattern has a `*` or that suffix where the bundle's name ends.
+**Left.** See [copies-and-absence](../copies-and-absence.md), which also adds `--rewritten`.

@@ -12,7 +12,12 @@ from xarray.backends import BackendEntrypoint
 
 class CarouselBackend(BackendEntrypoint):  # type: ignore[misc]
     description = "Recalls a file from tape, and opens it with the engine that fits it"
-    open_dataset_parameters = ("filename_or_obj", "drop_variables")
+    open_dataset_parameters = (
+        *("filename_or_obj", "drop_variables"),
+        # `decode_cf=False` turns off only the decoders that an engine lists.
+        *("mask_and_scale", "decode_times", "decode_timedelta", "use_cftime"),
+        *("concat_characters", "decode_coords"),
+    )
 
     def guess_can_open(self, filename_or_obj: Any) -> bool:
         is_ours = getattr(getattr(filename_or_obj, "fs", None), "protocol", None) == "carousel"

@@ -2,6 +2,9 @@
 
 A path that the inventory lists is read from tape. Any other path is an ordinary local file, so that
 the plug-in can be the default provider of an unchanged Snakefile.
+
+Snakemake deletes and trusts the local path of whatever it takes for storage. So a user's file is
+never storage, and no link is made to one. See `StorageObject.__bool__`.
 """
 
 import inspect
@@ -15,15 +18,18 @@ from functools import cache
 from pathlib import Path
 from typing import Any, Optional
 
+from snakemake_interface_common.exceptions import WorkflowError
 from snakemake_interface_storage_plugins import storage_object, storage_provider
-from snakemake_interface_storage_plugins.io import get_constant_prefix
+from snakemake_interface_storage_plugins.io import WILDCARD_REGEX, get_constant_prefix
 from snakemake_interface_storage_plugins.settings import StorageProviderSettingsBase
 
+from carousel.errors import CarouselError
 from carousel.protocol.paths import render
+from snakemake_storage_plugin_carousel import copies
 
 SCHEME = "carousel://"
 ARCHIVED_AT = 1.0  # the inventory has no times, so its files count as older than any output
-STARTED_AT = time.time()  # a newer local file may be an output that has yet to be stored
+STARTED_AT = time.time()  # a copy from before then has not been checked by this run
 
 
 @dataclass
@@ -38,6 +44,9 @@ class StorageProviderSettings(StorageProviderSettingsBase):  # type: ignore[misc
 
 
 class StorageProvider(storage_provider.StorageProviderBase):  # type: ignore[misc]
+    def __post_init__(self) -> None:
+        _let_files_stay_in_place()
+
     @classmethod
     def example_queries(cls) -> list[Any]:
         kind = storage_provider.QueryType.INPUT
@@ -73,26 +82,56 @@ class StorageObject(
 
     @property
     def spelling(self) -> str:
-        """Each has its own folder of local copies, since one name may then be different files."""
         if self.query.startswith(SCHEME):
             return "url"
         return "absolute" if os.path.isabs(self.query) else "relative"
 
     @property
     def archive(self) -> Any:
-        return _archive(self.provider.settings.cluster, self.provider.local_prefix / self.spelling)
+        arrivals = self.provider.local_prefix.absolute() / "arrivals"
+        return _archive(self.provider.settings.cluster, arrivals)
+
+    @property
+    def is_pattern(self) -> bool:
+        """A user's file may have braces in its name."""
+        return bool(WILDCARD_REGEX.search(self.query)) and not os.path.lexists(self.query)
 
     @property
     def is_on_tape(self) -> bool:
-        """A file in the working folder hides the archive's. An absolute path does not."""
+        """A user's file in the working folder hides the archive's. An absolute path does not."""
         if self.spelling == "url":
             return True
-        if self.spelling == "relative" and os.path.lexists(self.query):
+        if self.is_pattern:
             return False
-        return bool(self.archive.isfile(self.name))
+        if self.spelling == "relative" and os.path.lexists(self.query):
+            return copies.is_copy(Path(self.query))
+        return _is_listed(self.archive, self.name)
+
+    def __bool__(self) -> bool:
+        """Snakemake takes a file whose storage object is false for a plain local one.
+
+        A pattern is true, so that each of its files gets an object, which decides for itself.
+        """
+        return self.is_pattern or self.is_on_tape
+
+    @property
+    def keep_local(self) -> bool:
+        """This guards a user's file also if Snakemake should take it for storage."""
+        return self._keep_local or not (self.is_pattern or self.is_on_tape)
+
+    @keep_local.setter
+    def keep_local(self, keep: bool) -> None:
+        self._keep_local = keep
+
+    def local_path(self) -> Path:
+        """A relative path stays as it is, so that rules match it, and tools find its neighbours."""
+        if self._overwrite_local_path or (self.spelling != "relative" and self.is_on_tape):
+            return Path(super().local_path())
+        return Path(self.query)
 
     def local_suffix(self) -> str:
-        return render("{spelling}/{file}", spelling=self.spelling, file=self.name)
+        """Earlier releases have left links to users' folders under the spellings' bare names."""
+        return render("by-{spelling}/{file}", spelling=self.spelling, file=self.name)
 
     async def inventory(self, _: object) -> None:
         """The file system keeps each folder's listing already."""
@@ -107,9 +146,9 @@ class StorageObject(
         """Snakemake asks this first, and then trusts any local copy that it finds."""
         if not self.is_on_tape:
             return os.path.exists(self.query)
-        is_listed, local = bool(self.archive.isfile(self.name)), self.local_path()
-        if is_listed and local.is_file() and local.stat().st_ctime < STARTED_AT:
-            self.archive.drop_if_outdated(self.name)
+        is_listed, local = _is_listed(self.archive, self.name), self.local_path()
+        if is_listed and local.is_file() and _is_outdated(self.archive, self.name, local):
+            local.unlink(missing_ok=True)
         return is_listed
 
     def mtime(self) -> float:
@@ -120,36 +159,32 @@ class StorageObject(
             return int(self.archive.size(self.name))
         return 0 if os.path.isdir(self.query) else os.path.getsize(self.query)
 
+    async def managed_retrieve(self) -> None:
+        """After a failure the base class would delete whatever is at the local path."""
+        await self.wait_for_free_space()
+        try:
+            self.retrieve_object()
+        except (CarouselError, OSError) as error:
+            raise WorkflowError(f"Failed to retrieve {self.print_query}", error) from error
+
     def retrieve_object(self) -> None:
-        local, archive = self.local_path(), self.archive
-        if local.is_symlink() or not self.is_on_tape:
-            _remove(local)
+        archive = self.archive
         if not self.is_on_tape:
-            local.symlink_to(os.path.abspath(self.query))
-            return
+            return _copy(Path(self.query), self.local_path())
         if not archive.expects(self.name):
             ours = (it for it in _inputs_to_come() if it.archive is archive)
-            lacking = (it for it in ours if it.is_on_tape and not os.path.lexists(it.local_path()))
+            lacking = (it for it in ours if not os.path.lexists(it.local_path()))
             archive.order([self.name, *(it.name for it in lacking)])
-        archive.local_path(self.name)
+        return copies.place(archive.local_path(self.name), self.local_path())
 
     def store_object(self) -> None:
-        """Copy an output to its own path, where it appears only once it is whole."""
-        target, local = self._writable(), self.local_path()
-        target.parent.mkdir(parents=True, exist_ok=True)
-        draft = target.with_name(f".{secrets.token_hex(8)}.tmp")
-        try:
-            if local.is_dir():
-                shutil.copytree(local, draft, symlinks=True)
-                _remove(target)
-            else:
-                shutil.copy2(local, draft)
-            draft.replace(target)
-        finally:
-            _remove(draft)
+        _copy(self.local_path(), self._writable())
 
     def remove(self) -> None:
-        _remove(self._writable())
+        if self.is_on_tape:
+            copies.drop(self._writable())
+        else:
+            _remove(self._writable())
 
     def touch(self) -> None:
         os.utime(self._writable())
@@ -166,10 +201,71 @@ class StorageObject(
 
 
 @cache
-def _archive(cluster: str | None, copies: Path) -> Any:
+def _let_files_stay_in_place() -> None:
+    """Lift two assumptions of Snakemake's, for which the plug-in interface has no call.
+
+    It forgets the storage of a path whose local path is that path itself, and it asserts that a
+    plain file has no storage object.
+    """
+    from snakemake.io import AnnotatedString, _IOFile
+    from snakemake.path_modifier import PathModifier
+
+    def modify(modifier: Any, *args: Any, **keys: Any) -> Any:
+        return modifier.apply_default_storage(plain_modify(modifier, *args, **keys))
+
+    def clone_flags(file: Any, other: Any, skip_storage_object: bool = False) -> None:
+        if not isinstance(other.storage_object, StorageObject):
+            plain_clone_flags(file, other, skip_storage_object)
+            return
+        file._file = AnnotatedString(file._file)
+        file._file.flags = other.flags.copy()
+        if skip_storage_object:
+            del file._file.flags["storage_object"]
+
+    plain_modify, PathModifier.modify = PathModifier.modify, modify
+    plain_clone_flags, _IOFile.clone_flags = _IOFile.clone_flags, clone_flags
+
+
+@cache
+def _archive(cluster: str | None, arrivals: Path) -> Any:
     from carousel.client.filesystem import CarouselFileSystem  # not at each start of Snakemake
 
-    return CarouselFileSystem(cluster, str(copies))
+    # Snakemake names a missing input itself, and an output may have a retired file's name.
+    return CarouselFileSystem(cluster, str(arrivals), optional_files=("*",))
+
+
+@cache
+def _is_listed(archive: Any, name: str) -> bool:
+    """A run keeps its first answer, since a file's local path depends on it."""
+    return bool(archive.isfile(name))
+
+
+def _is_outdated(archive: Any, name: str, copy: Path) -> bool:
+    """Say whether another run has left the copy, and the inventory has other bytes by now."""
+    changed_at = copy.stat().st_ctime
+    return changed_at < STARTED_AT and not _is_current(archive, name, str(copy), changed_at)
+
+
+@cache
+def _is_current(archive: Any, name: str, copy: str, changed_at: float) -> bool:
+    return bool(archive.is_current(name, copy))
+
+
+def _copy(source: Path, target: Path) -> None:
+    """Serve Snakemake's cache of outputs and its archive of sources, which set a local path."""
+    if source == target:
+        return
+    target.parent.mkdir(parents=True, exist_ok=True)
+    draft = target.with_name(f".{secrets.token_hex(8)}.tmp")
+    try:
+        if source.is_dir():
+            shutil.copytree(source, draft, symlinks=True)
+            _remove(target)
+        else:
+            shutil.copy2(source, draft)
+        draft.replace(target)
+    finally:
+        _remove(draft)
 
 
 def _remove(path: Path) -> None:

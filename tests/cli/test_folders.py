@@ -78,6 +78,25 @@ def test_each_task_gets_its_tree_through_a_trial_a_restart_and_a_redo(carousel):
     assert "`with_raw` cannot" in carousel("submit", step, status=BAD_INPUT)
 
 
+def test_a_redo_is_refused_for_a_folder_that_has_gained_a_file(carousel):
+    for name in "ab":
+        write_tree(carousel.raw / f"grown/{name}", {"0": 1})
+    carousel("inventory", "scan", "raw")
+    carousel("submit", carousel.campaign("grown", COPY, {"folders": "/grown/*"}), "--wait")
+    write_tree(carousel.raw / "grown/a", {"deep/1": 1})
+    carousel("inventory", "scan", "raw")
+    redo = "redo", "grown", "--name", "grown-2", "--yes"
+    assert "has gained '/grown/a/deep/1'" in carousel(*redo, "--revision", 1, status=BAD_INPUT)
+    carousel(*redo, "--task", "/grown/b")
+    carousel("wait", "grown", "grown-2")
+
+
+def test_a_table_of_folders_cannot_name_datasets(carousel):
+    (carousel.folder / "sets.csv").write_text("task,file,dataset\n/one,/one/,run\n")
+    campaign = carousel.campaign("sets", COPY, {"tasks": "sets.csv"})
+    assert "cannot have the column 'dataset'" in carousel("submit", campaign, status=BAD_INPUT)
+
+
 def test_a_remainder_runs_whole_folders(carousel):
     command = ["bash", "-ec", "test {input_name} != b.zarr; cp -r {input} {output}/copy"]
     inputs = {"folders": ["/sim/[bc].zarr", "/none/*"], "shared": "/sim/a.cal"}
@@ -131,8 +150,6 @@ def test_a_folder_that_has_changed_never_runs_with_its_old_list_of_files(carouse
     before = tree(store)
     carousel("submit", carousel.campaign("old", COPY, {"folders": "/grows/*"}, retries=0))
     carousel("wait", "old")
-    write_tree(store, {"t/c/2/0": 4})
-    carousel("inventory", "scan", "raw")
     carousel("redo", "old", "--name", "same", "--task", "/grows/s", "--yes")
     carousel("wait", "same")
     assert copies(carousel, "old") == {"/grows/s": before}
@@ -143,6 +160,8 @@ def test_a_folder_that_has_changed_never_runs_with_its_old_list_of_files(carouse
     carousel("wait", "mixed", status=HELD)
     assert "'/grows/s/t/zarr.json' has been corrected" in carousel("failures", "mixed")
     carousel("cancel", "mixed", "--yes")
+    write_tree(store, {"t/c/2/0": 4})
+    carousel("inventory", "scan", "raw")
     carousel("submit", carousel.campaign("new", COPY, {"folders": "/grows/*"}))
     carousel("wait", "new")
     assert copies(carousel, "new") == {"/grows/s": tree(store)}

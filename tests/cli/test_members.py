@@ -6,9 +6,11 @@ import random
 import shutil
 import sqlite3
 import tarfile
+import unicodedata
 import zipfile
 import zlib
 from contextlib import closing
+from functools import partial
 
 import pytest
 
@@ -176,13 +178,54 @@ def test_a_pattern_does_not_pass_over_a_bundle_that_has_no_index(carousel, end):
     assert carousel.client.get(pattern, to).done == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a suffix shows a bundle")
 def test_a_pattern_does_not_pass_over_an_unindexed_bundle_with_another_suffix(carousel):
     for name in "ab":
         add(carousel, f"odd/{name}.pack", lambda path: write_tar(path, {"odd.txt": b"1"}))
     carousel("inventory", "index", "/odd/a.pack")
-    campaign = carousel.campaign("odd", COPY, {"members": "/odd/*.pack/odd.txt"})
-    assert "no index" in carousel("submit", campaign, status=BAD_INPUT)
+    for pattern in "/odd/*.pack/odd.txt", "/odd/*/odd.txt":
+        campaign = carousel.campaign("odd", COPY, {"members": pattern})
+        assert "no index" in carousel("submit", campaign, status=BAD_INPUT)
+
+
+def test_a_corrected_bundle_of_the_same_size_needs_a_new_index(carousel):
+    add(carousel, "e/t.tar", lambda path: write_tar(path, {"x": b"old"}))
+    carousel("inventory", "index", "/e/t.tar")
+    write_tar(path := carousel.folder / "raw/e/t.tar", {"x": b"new"}, "a")
+    (carousel.folder / "e.csv").write_text(f"file,size\n/e/t.tar,{path.stat().st_size}\n")
+    carousel("inventory", "correct", "e.csv", "--yes", "--rewritten")
+    campaign = carousel.campaign("edition", COPY, {"members": "/e/t.tar/x"})
+    assert "has changed since it was indexed" in carousel("submit", campaign, status=BAD_INPUT)
+    carousel("inventory", "index", "/e/t.tar")
+    carousel("submit", campaign)
+    assert results(carousel, "edition") == {"/e/t.tar/x": b"new"}
+
+
+def test_a_pattern_of_members_ignores_how_accents_are_encoded(carousel):
+    for form in "NFC", "NFD":
+        member = {unicodedata.normalize(form, "Zürich.txt"): b"1"}
+        add(carousel, f"accents/{form}.tar", partial(write_tar, files=member))
+    carousel("inventory", "index", "/accents/*")
+    assert len(carousel.client.ls("/accents/*/Zürich.txt")) == 2
+
+
+def test_a_shared_file_that_would_be_a_member_is_refused(carousel):
+    (carousel.folder / "raw/b/log.txt").write_text("beside the bundle")
+    carousel("inventory", "scan", "raw")
+    inputs = {"members": "/b/one.tar/run/a1.nc", "shared": "{input_dir}/../log.txt"}
+    said = carousel("submit", carousel.campaign("beside", COPY, inputs), status=BAD_INPUT)
+    assert "would be the member '/b/one.tar/log.txt'" in said
+    carousel("inventory", "retire", "/b/log.txt", "--yes")
+
+
+def test_a_bundle_that_tape_has_lost_keeps_no_other_out_of_the_index(carousel):
+    for name in "kept", "lost":
+        add(carousel, f"l/{name}.tar", lambda path: write_tar(path, {"l": b"1"}))
+    (carousel.folder / "raw/l/lost.tar").unlink()
+    found = carousel.json("inventory", "index", "/l/*", status=INCOMPLETE)
+    (problem,) = found["problems"]
+    assert found["bundles"] == 1 and problem.startswith("/l/lost.tar: it was not read")
+    assert [it.name for it in carousel.client.ls("/l/kept.tar/")] == ["/l/kept.tar/l"]
+    carousel("inventory", "retire", "/l/lost.tar", "--yes")
 
 
 def test_a_pattern_does_not_pass_over_a_bundle_that_has_gained_a_match(carousel):

@@ -18,6 +18,7 @@ from carousel.config import Site
 from carousel.coordinator.downloads import ClientLink
 from carousel.errors import BadInput, Conflict, Forbidden, NotFound
 from carousel.net.security import Identity
+from carousel.protocol.api import InventoryQuery
 from carousel.protocol.commands import DOWNLOAD, ChangeCampaign
 from carousel.protocol.status import CampaignQuery
 from carousel.protocol.storage import Complaints
@@ -234,8 +235,6 @@ def small(tmp_path):
 def test_a_correction_raises_no_alarm_for_a_get_and_the_next_get_follows_it(small, tmp_path):
     small("get", "/a", "--to", "got")
     (tmp_path / "raw/a").write_text("new")
-    (tmp_path / "same.csv").write_text("file,size\n/a,3\n")
-    assert "give its `adler32`" in small("inventory", "correct", "same.csv", "--yes")
     (tmp_path / "new.csv").write_text(f"file,size,adler32\n/a,3,{zlib.adler32(b'new'):08x}\n")
     assert "old content" not in small("inventory", "correct", "new.csv", "--yes")
     assert not latest(small).outdated and not small.operator.status().alarms
@@ -243,14 +242,42 @@ def test_a_correction_raises_no_alarm_for_a_get_and_the_next_get_follows_it(smal
     assert (tmp_path / "got/a").read_text() == "new"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the row equals its entry")
 def test_a_correction_with_no_checksum_shows_a_rewrite_at_the_same_size(small, tmp_path):
     small("get", "/a", "--to", "got")
     (tmp_path / "raw/a").write_text("new")
     (tmp_path / "same.csv").write_text("file,size\n/a,3\n")
-    small("inventory", "correct", "same.csv", "--yes")
+    assert "add --rewritten" in small("inventory", "correct", "same.csv", "--yes", status=2)
+    small("inventory", "correct", "same.csv", "--yes", "--rewritten")
     small("get", "/a", "--to", "got", "--overwrite")
     assert (tmp_path / "got/a").read_text() == "new"
+
+
+def test_a_correction_names_the_rows_that_it_takes_for_unchanged(small, tmp_path):
+    (tmp_path / "two.csv").write_text("file,size\n/a,3\n/b,1\n")
+    said = small("inventory", "correct", "two.csv", "--yes")
+    assert "1 file with an unchanged entry, such as '/a'" in said
+
+
+def test_a_search_for_all_members_says_that_there_is_no_index(small):
+    with pytest.raises(NotFound, match="no member of an indexed bundle"):
+        small.operator.inventory(InventoryQuery(by="entry", members=True))
+
+
+def test_a_get_names_the_retired_files_that_it_leaves_out(small, tmp_path):
+    (tmp_path / "raw/b").write_text("b")
+    small("inventory", "scan", "raw")
+    small("inventory", "retire", "/a", "--yes")
+    assert "leaves out 1 retired file, such as /a" in small("get", "/", "--to", "got")
+    assert "/a could not be recalled: it is retired" in small("get", "/a", "--to", "got", status=7)
+
+
+def test_a_get_names_every_file_that_failed(small, tmp_path):
+    for number in range(25):
+        (tmp_path / f"raw/f{number}").write_text("f")
+    small("inventory", "scan", "raw")
+    for path in tmp_path.glob("raw/f*"):
+        path.unlink()
+    assert len(small.operator.get("/f*", tmp_path / "got").problems) == 25
 
 
 def test_a_get_asks_again_if_a_restore_forgets_its_request(small, tmp_path):

@@ -6,7 +6,6 @@ import pickle
 import random
 import subprocess
 import sys
-import sysconfig
 from pathlib import Path
 
 import fsspec
@@ -18,9 +17,8 @@ from carousel.client.filesystem import CarouselFileSystem
 from carousel.errors import Unavailable
 from carousel.protocol.commands import Limit
 from carousel.protocol.status import CampaignQuery
-from tests.support.batch_systems import installed, until
+from tests.support.batch_systems import until, users_python
 from tests.support.clusters import Shell
-from tests.support.source_tree import ROOT
 
 DAYS, CELLS = 120, 20_000
 SNAKEFILE = """
@@ -89,14 +87,8 @@ def start_and_kill_the_leader_half_way(carousel, words, **keys):
     return output
 
 
-def users(program, *words):
-    """Snakemake and xarray may share an environment of their own, which then needs ours too."""
-    paths = os.pathsep.join([sysconfig.get_path("purelib"), str(ROOT / "src")])
-    return ["env", f"PYTHONPATH={paths}", installed("snakemake").with_name(program), *words]
-
-
 def snakemake(*words):
-    return users("snakemake", "--cores", "2", "--quiet", *words)
+    return users_python("-m", "snakemake", "--cores", "2", "--quiet", *words)
 
 
 def test_looking_recalls_nothing(carousel):
@@ -165,14 +157,14 @@ def test_a_get_shares_its_reads_with_a_campaign(carousel, tmp_path):
 
 
 def test_xarray_opens_ten_buffers_as_one_request_through_a_failover(carousel, tmp_path):
-    if subprocess.run(users("python", "-c", "import xarray, dask"), capture_output=True).returncode:
+    if subprocess.run(users_python("-c", "import xarray, dask"), capture_output=True).returncode:
         pytest.skip("xarray and dask are not installed beside Snakemake")
     program = (
         "import fsspec, xarray as xr\n"
         "data = xr.open_mfdataset(fsspec.open_files('carousel:///raw/nc/tas_*.nc'))\n"
         "print(float(data.tas.astype(float).mean()))"
     )
-    words, env = users("python", "-c", program), os.environ | {"TMPDIR": str(tmp_path)}
+    words, env = users_python("-c", program), os.environ | {"TMPDIR": str(tmp_path)}
     assert float(start_and_kill_the_leader_half_way(carousel, words, env=env)) == (DAYS - 1) / 2
     assert carousel.requests() == [DAYS] and list(tmp_path.iterdir()) == []
 
@@ -251,7 +243,7 @@ print(float(mapped_task.Reader(io.BytesIO(result.getvalue())).load()["lazy"].sum
 
 
 def test_a_lazy_result_of_xarray_outlasts_the_tasks_input(tmp_path):
-    if subprocess.run(users("python", "-c", "import xarray"), capture_output=True).returncode:
+    if subprocess.run(users_python("-c", "import xarray"), capture_output=True).returncode:
         pytest.skip("xarray is not installed beside Snakemake")
-    done = subprocess.run(users("python", "-c", LAZY), cwd=tmp_path, capture_output=True, text=True)
+    done = subprocess.run(users_python("-c", LAZY), cwd=tmp_path, capture_output=True, text=True)
     assert done.stdout == "3.0\n", done.stderr

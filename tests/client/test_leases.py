@@ -1,5 +1,6 @@
 """Another engine takes a campaign's tasks from a live cluster."""
 
+import asyncio
 import errno
 import gzip
 import json
@@ -62,6 +63,19 @@ def take(leases, count):
     while len(taken) < count:
         taken += leases.take(count - len(taken))
     return taken
+
+
+def test_closing_sets_no_time_limit_on_a_commit_that_is_under_way(carousel, monkeypatch):
+    """Here any limit that closing sets has passed at once."""
+    wait = asyncio.wait
+    monkeypatch.setattr(
+        "asyncio.wait",
+        lambda those, timeout=None, **more: wait(those, timeout=timeout and 0, **more),
+    )
+    submit(carousel, "patient")
+    with carousel.engine.leases("patient") as leases:
+        verdicts = [lease.commit_later(lease.name) for lease in take(leases, FILES)]
+    assert [verdict.result(0) for verdict in verdicts] == [True] * FILES
 
 
 def test_commits_that_nobody_waits_for_are_durable_once_the_leases_are_closed(carousel):

@@ -5,6 +5,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sysconfig
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
@@ -13,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from carousel.net import ports
+from tests.support.source_tree import ROOT
 
 SLURM = """
 ClusterName=test
@@ -36,6 +38,12 @@ SlurmdParameters=config_overrides
 NodeName={host} NodeAddr=127.0.0.1 CPUs={cores} RealMemory=64000
 PartitionName=main Nodes=ALL Default=YES
 """
+
+
+def users_python(*words: object) -> list[object]:
+    """Snakemake and xarray may share an environment of their own, which then needs ours too."""
+    paths = os.pathsep.join([sysconfig.get_path("purelib"), str(ROOT / "src")])
+    return ["env", f"PYTHONPATH={paths}", installed("snakemake").with_name("python"), *words]
 
 
 def until(ready: Callable[[], object], within_s: float = 60) -> None:

@@ -68,6 +68,9 @@ def get(
         bars.show("get", result.done_bytes, result.bytes, summary(result))
     for problem in result.problems:
         common.warn(problem)
+    if result.retired:
+        lost = units.count(len(result.retired), "retired file")
+        common.warn(f"this leaves out {lost}, such as {result.retired[0]}. --json names all")
     text = f"{summary(result)} in {to}"
     text += f"; {result.already_there:,} were there already" * bool(result.already_there)
     text += f"; {result.failed:,} failed" * bool(result.failed)

@@ -172,6 +172,12 @@ def correct(
     inventory: ListingArgument,
     paths: PathsOption = None,
     library: Annotated[str | None, LIBRARY] = None,
+    rewritten: Annotated[
+        bool,
+        typer.Option(
+            "--rewritten", help="Each listed file was written anew, even if its row is unchanged."
+        ),
+    ] = False,
     dry_run: DryRunOption = False,
     yes: YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
@@ -182,7 +188,9 @@ def correct(
     Their staged copies are dropped, and the unfinished tasks that read them start again.
     """
     with common.connect(cluster) as client:
-        call = partial(client.correct_inventory, inventory, paths, library=library)
+        call = partial(
+            client.correct_inventory, inventory, paths, library=library, rewritten=rewritten
+        )
         _after_asking(call, dry_run, yes, as_json)
 
 

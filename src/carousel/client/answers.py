@@ -66,7 +66,10 @@ class Downloaded(msgspec.Struct, kw_only=True):
     done_bytes: int = 0
     already_there: int = 0  # of the done: found with the right checksum, and not recalled
     failed: int = 0
-    problems: list[str] = []  # of the first few that failed
+    problems: list[str] = []  # one for each that failed
+    retired: list[
+        str
+    ] = []  # files that match too, but are retired. One asked for by name has failed
     requests: list[str] = []  # the campaigns that it has submitted: one, unless it was cut off
     request: CampaignStatus | None = None  # the latest news of the last
     left_s: float | None = None  # the expected wait, if one is known

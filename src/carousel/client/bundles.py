@@ -45,15 +45,30 @@ async def submit(client: "AsyncClient", patterns: Sequence[str]) -> str:
 
 
 async def finish(client: "AsyncClient", campaign: str) -> Indexed:
-    """Wait for such a campaign, add what it has found to the index, and delete its outputs."""
+    """Wait for such a campaign, and add what it has found to the index.
+
+    A bundle that cannot be read keeps no other out. The lists are deleted once no more can come.
+    """
     (status,), result = await client.wait([campaign]), Indexed()
-    if status.ending != "complete":
-        raise Incomplete(
-            f"{campaign} has read {status.committed:,} of {status.tasks:,} bundles: "
-            f"{status.why.message}. Once it has ended, give `carousel inventory index --resume "
-            f"{campaign}`"
-        )
-    rows = (await client.manifest(campaign, part="committed")).select(["inputs", "attempt"])
+
+    def fail(bundle: str, problem: str) -> None:
+        result.failed += 1
+        result.problems += [f"{bundle}: {problem}"] * (result.failed <= MAX_PROBLEMS)
+
+    has_ended = status.state in ("done", "cancelled")
+    rest = (
+        "Give `carousel inventory index` for it again"
+        if has_ended
+        else f"Once that is mended, give `carousel inventory index --resume {campaign}`"
+    )
+    changed, rows = set((await client.outdated(campaign))["file"].to_pylist()), []
+    for row in (await client.manifest(campaign)).select(["inputs", "attempt", "state"]).to_pylist():
+        if (bundle := row["inputs"][0]) in changed:
+            fail(bundle, "it has changed since it was read. Index it again")
+        elif row["state"] != "committed":
+            fail(bundle, f"it was not read, and `carousel failures {campaign}` says why. {rest}")
+        else:
+            rows.append(row)
     with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
         if (fetched := await client.fetch(campaign, folder, "{attempt}.{file}")).failed:
             raise Incomplete(f"the lists of {campaign} cannot be fetched: {fetched.problems}")
@@ -61,13 +76,13 @@ async def finish(client: "AsyncClient", campaign: str) -> Indexed:
         def read(bundle: str, attempt: int) -> pl.DataFrame:
             lines = pl.read_ndjson(Path(folder, f"{attempt}.members.jsonl"), schema=_LINES)
             for problem in lines["problem"].drop_nulls():
-                result.failed += 1
-                result.problems += [f"{bundle}: {problem}"] * (result.failed <= MAX_PROBLEMS)
+                fail(bundle, problem)
             return lines.drop_nulls("name").drop("problem").with_columns(bundle=pl.lit(bundle))
 
-        lists = (read(row["inputs"][0], row["attempt"]) for row in rows.to_pylist())
+        lists = (read(row["inputs"][0], row["attempt"]) for row in rows)
         await _upload(client, lists, result)
-    await client.delete_outputs(campaign)
+    if has_ended:
+        await client.delete_outputs(campaign)
     return result
 
 

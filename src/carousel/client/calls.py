@@ -327,10 +327,15 @@ class AsyncClient(Requests):
         paths: Path | str | None = None,
         dry_run: bool = False,
         library: str | None = None,
+        rewritten: bool = False,
     ) -> Outcome:
-        """As `add_inventory`, but a file may have another content. Its tasks then start anew."""
+        """As `add_inventory`, but a file may have another content. Its tasks then start anew.
+
+        With `rewritten`, every file has, unless its row has its entry's checksum.
+        """
         request = api.InventoryRequest(upload="", verb="correct", dry_run=dry_run)
-        return await self._explained(self._offer_inventory(inventory, paths, request, library))
+        offer = self._offer_inventory(inventory, paths, request, library, rewritten=rewritten)
+        return await self._explained(offer)
 
     async def retire_files(self, names: Sequence[str], dry_run: bool = False) -> Outcome:
         """Take files out of the inventory, and abandon the unfinished tasks that read them."""
@@ -404,10 +409,12 @@ class AsyncClient(Requests):
 
         A repeat gets only what is missing. One bad file does not stop the rest: see `failed`.
         """
-        from carousel.client.downloads import Download
+        from carousel.client.downloads import Download, with_retired
 
-        entries = await listing.find(self, [patterns] if isinstance(patterns, str) else patterns)
-        return await Download(self, Path(folder), overwrite).get(entries, watch, priority)
+        names = [patterns] if isinstance(patterns, str) else list(patterns)
+        found = await listing.find(self, names)
+        result = await Download(self, Path(folder), overwrite).get(found.entries, watch, priority)
+        return with_retired(result, found.retired, names)
 
     async def outdated(self, campaign: str) -> "pa.Table":
         """`task` and `file`, for each output that was made before an input's entry changed."""
@@ -430,8 +437,9 @@ class AsyncClient(Requests):
         request: api.InventoryRequest,
         library: str | None = None,
         second_copies: bool = False,
+        rewritten: bool = False,
     ) -> Outcome:
-        from carousel.inputs.inventory import locate, read
+        from carousel.inputs.inventory import as_rewritten, locate, read
         from carousel.inputs.libraries import Shelving
 
         inventory, paths = _as_path(inventory), _as_path(paths)
@@ -443,7 +451,7 @@ class AsyncClient(Requests):
         table = read(inventory, paths, shelving) if isinstance(inventory, Path) else inventory
         try:
             return await self._with_upload(
-                table,
+                as_rewritten(table) if rewritten else table,
                 "/v1/inventory",
                 Outcome,
                 lambda id: msgspec.structs.replace(request, upload=id),

@@ -16,11 +16,11 @@ import time
 import zlib
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from functools import cache, partial
 from io import FileIO
 from pathlib import Path
 
-import polars as pl
+import pyarrow as pa
 
 from carousel.client.answers import Downloaded
 from carousel.client.calls import AsyncClient
@@ -50,8 +50,9 @@ HELD_BYTES, MOST_HELD = 64 << 20, 1_000
 LARGE_AT_ONCE = 8  # files that each take a connection and a thread
 CHECKS_AT_ONCE = 8
 CANCEL_S = 5.0  # if that takes longer, the leader cancels the request by itself
-MAX_PROBLEMS = 20
-CHECKSUMS = ".carousel-checksums"  # in the folder: those of files that the inventory has none for
+CHECKSUMS = (
+    ".carousel-checksums"  # in the folder: all of a cache's, and any that the inventory lacks
+)
 _NEEDS_CARE = re.compile(r"[^ -~]|//|/$|(^|/)\.")
 _NO_OUTPUT = Stored(0, hashlib.sha256().digest(), [], [])
 
@@ -59,7 +60,11 @@ Arrival = Callable[[str, CarouselError | None], object]  # hears of a file, or w
 
 
 class Download:
-    """Puts each file at its whole name under `folder`, and only once it has been checked."""
+    """Puts each file at its whole name under `folder`, and only once it has been checked.
+
+    In a folder that `is_cache`, it replaces what an earlier download has left of a file that has
+    changed since, and any other file that is in the way fails only its own name.
+    """
 
     def __init__(
         self,
@@ -67,9 +72,12 @@ class Download:
         folder: Path,
         overwrite: bool = False,
         arrived: Arrival = lambda name, error: None,
+        is_cache: bool = False,
     ) -> None:
         self._client, self._role, self._folder = client, client.role, folder.absolute()
         self._overwrite, self._arrived = overwrite, arrived
+        self._is_cache = is_cache
+        self._outdated: set[str] = set()  # the paths of a cache's own files that are to be replaced
         self._result = Downloaded()
         self._wanted: dict[str, Entry] = {}  # by name, until each has arrived or failed
         self._asked: set[str] = set()  # of those, the names in the present request
@@ -98,9 +106,9 @@ class Download:
             raise BadInput(f"{self._folder} is in the archive, which is only read: name another")
         result.files, result.bytes = len(entries), sum(entry.size for entry in entries)
         self._wanted = {entry.name: entry for entry in entries}
-        for entry in await in_thread(partial(self._already_there, entries)):
-            result.already_there += 1
-            self._settle(entry, None)
+        for entry, error in await in_thread(partial(self._already_there, entries)):
+            result.already_there += not error
+            self._settle(entry, error)
         with (
             own_folder(self._folder, ".carousel-get", 0o777) as self._drafts,
             writeback.watching(self._folder) as since,
@@ -110,26 +118,37 @@ class Download:
             await in_thread(partial(writeback.check_all, self._folder, since))
         return result
 
-    def _already_there(self, entries: Sequence[Entry]) -> list[Entry]:
-        """Return the files that need no recall. Raises if a path is taken by something else."""
+    def _already_there(self, entries: Sequence[Entry]) -> list[tuple[Entry, Conflict | None]]:
+        """Return the files that need no recall, each with the reason if it cannot be had."""
         paths: dict[str, Entry] = {}
         for entry in entries:
             if (other := paths.setdefault(self.path_of(entry.name), entry)) is not entry:
                 raise BadInput(f"{other.name} and {entry.name} would be one file: get them apart")
-        noted = noted_checksums(self._folder)
+        taken = list(filter(os.path.lexists, paths))
+        noted = noted_checksums(self._folder) if taken else {}
+        earlier = cache(lambda: {(it.split(" ", 3)[-1], noted[it]) for it in noted})
 
-        def is_there(path: str) -> bool:
+        def look_at(path: str) -> list[tuple[Entry, Conflict | None]]:
             entry = paths[path]
             adler32, found = _expected(entry, noted), _adler32_of(path, entry.size)
-            if (found is None or adler32 not in (None, found)) and not self._overwrite:
-                raise _in_the_way(path)
-            return found is not None and found == adler32
+            if found is not None and found == adler32:
+                return [(entry, None)]
+            if self._is_cache and (entry.name, _adler32_of(path)) in earlier():
+                self._outdated.add(path)
+            elif not self._overwrite and (found is None or adler32 is not None):
+                if not self._is_cache:
+                    raise self._in_the_way(path)
+                return [(entry, self._in_the_way(path))]
+            return []
 
-        taken = list(filter(os.path.lexists, paths))
         large = [path for path in taken if paths[path].size > SMALL_BYTES]
         with ThreadPoolExecutor(CHECKS_AT_ONCE) as threads:
-            known = dict(zip(large, threads.map(is_there, large), strict=True))
-        return [paths[it] for it in taken if (known[it] if it in known else is_there(it))]
+            known = dict(zip(large, threads.map(look_at, large), strict=True))
+        return [found for it in taken for found in (known[it] if it in known else look_at(it))]
+
+    def _in_the_way(self, path: str) -> Conflict:
+        remedy = " out of the cache" if self._is_cache else ", or pass --overwrite"
+        return Conflict(f"{path} exists with other content: move it{remedy}")
 
     async def _request(self, watch: Callable[[Downloaded], object], priority: int) -> None:
         """Ask for the wanted files, and take them. Some are left if the leader missed us."""
@@ -138,9 +157,9 @@ class Download:
         files = [name for name, entry in self._wanted.items() if not entry.bundle]
         self._asked = set(names := files or list(self._wanted))  # members come in a further request
         self._over.clear()
-        rows = pl.DataFrame({"name": names}).with_row_index("line", 1)
+        rows = pa.table({"line": range(1, len(names) + 1), "name": names})  # Polars hangs in a fork
         rules = selection.Rules(kind="paths" if files else "members", source="the files to get")
-        table = selection.pack(rules, rows)
+        table = selection.with_rules(rows, rules)
         spec = CampaignSpec(name=name, command=[DOWNLOAD], priority=priority)
 
         slots = min(max(HELD_BYTES * result.files // (result.bytes + 1), LARGE_AT_ONCE), MOST_HELD)
@@ -263,18 +282,19 @@ class Download:
             os.unlink(draft)
             changed = f"the inventory's entry for {entry.name} has just changed: get it again"
             return self._settle(entry, Conflict(changed))
-        if entry.adler32 is None:
+        if entry.adler32 is None or self._is_cache:
             with open(self._folder / CHECKSUMS, "ab") as notes:
                 notes.write(f"{adler32:08x} {_version(entry)}\n".encode())
         try:
             if (folder := os.path.dirname(path)) not in self._made:
                 os.makedirs(folder, exist_ok=True)
                 self._made.add(folder)
-            (os.replace if self._overwrite else move_to_free_name)(draft, path)
+            may_replace = self._overwrite or path in self._outdated
+            (os.replace if may_replace else move_to_free_name)(draft, path)
         except (FileExistsError, IsADirectoryError, NotADirectoryError):
             os.unlink(draft)
             if await in_thread(partial(_adler32_of, path, size)) != adler32:
-                error = _in_the_way(path)
+                error = self._in_the_way(path)
         self._settle(entry, error)
 
     def _settle(self, entry: Entry, error: CarouselError | None) -> None:
@@ -283,7 +303,7 @@ class Download:
         result = self._result
         if error:
             result.failed += 1
-            result.problems += [str(error)] * (len(result.problems) < MAX_PROBLEMS)
+            result.problems.append(str(error))
         else:
             result.done += 1
             result.done_bytes += entry.size
@@ -291,6 +311,15 @@ class Download:
         self._asked.discard(entry.name)
         if not self._asked:
             self._over.set()
+
+
+def with_retired(result: Downloaded, retired: list[str], asked: Sequence[str]) -> Downloaded:
+    """Name the retired files that match. Any that was asked for by its own name has failed."""
+    named = sorted(set(asked).intersection(retired))
+    result.retired = retired
+    result.files, result.failed = result.files + len(named), result.failed + len(named)
+    result.problems += [f"{name} could not be recalled: it is retired" for name in named]
+    return result
 
 
 def local_path(folder: Path, name: str) -> str:
@@ -337,24 +366,20 @@ def progress_line(so_far: Downloaded) -> str:
 
 
 def _version(entry: Entry) -> str:
-    """With no checksum, only a new size or place shows that a file has been written anew."""
+    """With no checksum, a new size, edition or place shows that a file has been written anew."""
     return f"{entry.size} {entry.version or entry.cartridge} {entry.position} {entry.name}"
 
 
-def _adler32_of(path: str, size: int) -> int | None:
-    """Return None unless the path leads to a regular file of this size."""
+def _adler32_of(path: str, size: int | None = None) -> int | None:
+    """Return None unless the path leads to a regular file, of this size if one is given."""
     try:
         facts = os.stat(path)
     except (FileNotFoundError, NotADirectoryError):
         return None
-    if not stat.S_ISREG(facts.st_mode) or facts.st_size != size:
+    if not stat.S_ISREG(facts.st_mode) or size not in (None, facts.st_size):
         return None
     checksum = streams.Adler32()
     with FileIO(path) as file:
         while native.sum_more(file.fileno(), checksum):
             pass
     return checksum.value
-
-
-def _in_the_way(path: str) -> Conflict:
-    return Conflict(f"{path} exists with other content: move it, or pass --overwrite")

@@ -1,16 +1,20 @@
 """The archive as a read-only fsspec file system: `carousel:///nc/tas_2001.nc`."""
 
 import errno
+import hashlib
 import os
 from collections.abc import Iterable
+from pathlib import Path
 from typing import Any
 
 from fsspec import AbstractFileSystem
 from fsspec.core import OpenFile, has_magic
 from fsspec.implementations.local import LocalFileSystem
 
-from carousel.client.file_cache import FileCache
+from carousel.client.file_cache import FileCache, never_as_absence, temporary_folder
 from carousel.client.listing import Entry
+from carousel.errors import Conflict
+from carousel.protocol.patterns import matches
 
 LISTING_S = 60  # for which a folder's listing is reused
 
@@ -21,6 +25,7 @@ class CarouselFileSystem(AbstractFileSystem):  # type: ignore[misc]
     `cluster` is the folder with your token: by default `$CAROUSEL_CLUSTER`, or else `cluster`.
     `cache` is a folder that keeps the files: by default one in `$TMPDIR`, removed at exit.
     `pattern` comes from a URL with wildcards. Opening one of its files orders them all.
+    `optional_files` are patterns of retired files that may pass for absent. Any other raises.
     """
 
     protocol = "carousel"
@@ -32,16 +37,29 @@ class CarouselFileSystem(AbstractFileSystem):  # type: ignore[misc]
         cache: str | None = None,
         progress: bool = True,
         pattern: str = "",
+        optional_files: str | Iterable[str] = (),
+        lent_cache: str | None = None,
         **options: Any,
     ) -> None:
         super().__init__(**{"listings_expiry_time": LISTING_S} | options)
         self._cluster, self._cache = cluster, cache and os.path.abspath(cache)
         self._progress, self._pattern = progress, pattern
+        self._optional = [optional_files] if isinstance(optional_files, str) else [*optional_files]
+        # The default cache of the process that pickled this, if that still runs on this host.
+        self._lent = lent_cache if lent_cache and os.path.isdir(lent_cache) else None
+
+    def __reduce__(self) -> Any:
+        make, (kind, args, options) = super().__reduce__()
+        lent = {} if self._cache else {"lent_cache": self._lent or temporary_folder()}
+        return make, (kind, args, options | lent)
 
     @property
     def _files(self) -> FileCache:
-        cluster = self._cluster or os.environ.get("CAROUSEL_CLUSTER", "cluster")
-        return FileCache.of(os.path.abspath(cluster), self._cache)
+        cluster = os.path.abspath(self._cluster or os.environ.get("CAROUSEL_CLUSTER", "cluster"))
+        if self._cache:
+            return FileCache.of(cluster, Path(self._cache), is_temporary=False)
+        own = hashlib.sha256(os.fsencode(cluster)).hexdigest()[:16]
+        return FileCache.of(cluster, Path(self._lent or temporary_folder(), own), is_temporary=True)
 
     @classmethod
     def _get_kwargs_from_urls(cls, url: str) -> dict[str, str]:
@@ -51,57 +69,82 @@ class CarouselFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """Start one request for these files or globs, and return at once."""
         given = [paths] if isinstance(paths, str | os.PathLike) else list(paths)
         names = [self._strip_protocol(it) for it in given]
-        others = [
-            name for name in names if (recursive or has_magic(name)) and not self.isfile(name)
-        ]
+        others = [name for name in names if (recursive or has_magic(name)) and not self._file(name)]
         self._order([*names, *(self.expand_path(others, recursive) if others else ())])
 
     def expects(self, path: str) -> bool:
         """Return whether the file has been ordered, or is in the cache."""
         return self._files.expects(self._entry(self._strip_protocol(path)))
 
-    def drop_if_outdated(self, path: str) -> None:
-        """Remove the file from the cache if the inventory has had it corrected since it came."""
-        self._files.drop_if_outdated(self._entry(self._strip_protocol(path)))
+    def is_current(self, path: str, copy: str) -> bool:
+        """Say whether a copy that came from the cache has the bytes that the inventory has now."""
+        return self._files.is_current(self._entry(self._strip_protocol(path)), copy)
 
     def local_path(self, path: str) -> str:
         """Wait until the file is in the cache, and return its path there."""
         name = self._strip_protocol(path)
         if (entry := self._entry(name)).name.endswith("/"):
             raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), name)
-        if self._pattern and not self._files.expects(entry):
-            matching = self.glob(self._pattern)
-            self._order(matching if name in matching else ())
-        return self._files.wait_for(entry, self._progress)
+
+        def matching() -> list[Entry]:
+            names = self.glob(self._pattern)
+            return list(filter(None, map(self._file, names if name in names else ())))
+
+        with never_as_absence(name):
+            if self._pattern:
+                self._files.order_once(self._pattern, matching, entry)
+            return self._files.wait_for(entry, self._progress)
 
     def _order(self, names: Iterable[str]) -> None:
-        self._files.order([self._entry(name) for name in names if self.isfile(name)])
+        self._files.order(list(filter(None, map(self._file, names))))
 
-    def _listing(self, folder: str) -> dict[str, Entry]:
+    def _listing(self, folder: str, retired: bool = False) -> dict[str, Entry]:
         """Return a folder's files and folders by name, or nothing if it does not exist."""
-        listing: dict[str, Entry] | None = self.dircache.get(folder)
+        listing: dict[str, Entry] | None = self.dircache.get(key := folder + "/" * retired)
         if listing is None:
-            # A file comes last, and so wins over a folder of its name.
-            entries = sorted(self._files.ls(f"{folder}/"), key=lambda it: it.name[-1] != "/")
-            listing = self.dircache[folder] = {it.name.rstrip("/"): it for it in entries}
+            with never_as_absence(folder):
+                entries = self._files.ls(folder and f"{folder}/", retired)
+            entries.sort(key=lambda it: it.name[-1] != "/")  # a file wins over a folder of its name
+            listing = self.dircache[key] = {it.name.rstrip("/"): it for it in entries}
         return listing
 
+    def _file(self, name: str) -> Entry | None:
+        entry = self._listing(self._parent(name)).get(name)
+        return entry if entry and not entry.name.endswith("/") else None
+
     def _entry(self, name: str) -> Entry:
-        if not (entry := self._listing(self._parent(name)).get(name)):
-            raise FileNotFoundError(errno.ENOENT, "The inventory has no such file", name)
-        return entry
+        """Only a name that the inventory never had is absent: a retired one may be a lost chunk."""
+        if entry := self._listing(folder := self._parent(name)).get(name):
+            return entry
+        is_optional = any(matches(name, pattern) for pattern in self._optional)
+        lost = None if is_optional else self._listing(folder, retired=True).get(name)
+        if lost and lost.name == name:
+            raise Conflict(
+                f"{lost.bundle or name} is retired, so {name} cannot be read. If your data is "
+                "whole without it, give its name in the option `optional_files`"
+            )
+        raise FileNotFoundError(errno.ENOENT, "The inventory has no such file", name)
 
     def info(self, path: str, **_: Any) -> dict[str, Any]:
         if not (name := self._strip_protocol(path)):
             return {"name": "", "size": 0, "type": "directory"}
         return _info(self._entry(name))
 
-    def ls(self, path: str, detail: bool = True, refresh: bool = False, **_: Any) -> list[Any]:
+    def ls(self, path: str, detail: bool = True, refresh: bool = False, **more: Any) -> list[Any]:
+        """A bundle is a file. Only with a slash after its name is it the folder of its members."""
         if refresh:
             self.invalidate_cache()
-        listing = self._listing(name := self._strip_protocol(path))
+        name, as_folder = self._strip_protocol(path), more.get("as_folder")
+        is_file = name and not (as_folder or str(path).endswith("/")) and self._file(name)
+        listing = {} if is_file else self._listing(name)
         listing = listing or ({name: self._entry(name)} if name else {})
         return list(map(_info, listing.values())) if detail else list(listing)
+
+    def walk(self, path: str, *args: Any, **more: Any) -> Any:
+        return super().walk(path, *args, **{"as_folder": str(path).endswith("/")} | more)
+
+    def find(self, path: str, *args: Any, **more: Any) -> Any:
+        return super().find(path, *args, **{"as_folder": str(path).endswith("/")} | more)
 
     def exists(self, path: str, **_: Any) -> bool:
         """An outage raises. The base class would answer that the file does not exist."""
@@ -125,7 +168,9 @@ class CarouselFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _open(self, path: str, mode: str = "rb", **_: Any) -> Any:
         if mode != "rb":
             raise PermissionError(errno.EROFS, "The archive is only read", path)
-        return LocalFileSystem().open(self.local_path(path))
+        local = self.local_path(path)
+        with never_as_absence(path):
+            return LocalFileSystem().open(local)
 
     def open_many(self, files: list[OpenFile]) -> list[Any]:
         self._order(file.path for file in files if "r" in file.mode)

@@ -47,7 +47,6 @@ from carousel.worker.removal import remove_tree
 MAX_LEASES = 10_000
 PARALLEL_LEASES = 8  # whose inputs are being fetched
 GATHER_S = 1.0  # a batch waits so long for leases whose inputs are being fetched
-CLOSING_S = 30.0  # for the verdicts on leases that have been answered
 HOPEFUL_POLLS = 5  # a single poll may fall between two probes
 RECEIPT = "receipt.json"
 CAUSE_CHARACTERS, LOG_CHARACTERS = 200, 4_096
@@ -395,9 +394,13 @@ class Leases:
         return batch
 
     async def _close(self) -> None:
-        if answered := [lease._won for lease in self._lender.out if lease._answer.done()]:
-            await asyncio.wait(answered, timeout=CLOSING_S)
-        for task in (self._ending, self._working):
-            task.cancel()
-            await asyncio.gather(task, return_exceptions=True)
-        await self._stack.aclose()
+        """Wait for each verdict as long as `commit` would, since the job's result is only here."""
+        answered = [lease._won for lease in self._lender.out if lease._answer.done()]
+        try:
+            if answered:
+                await first(asyncio.wait(answered), asyncio.wait([self._working]))
+        finally:
+            for task in (self._ending, self._working):
+                task.cancel()
+                await asyncio.gather(task, return_exceptions=True)
+            await self._stack.aclose()

@@ -2,7 +2,7 @@
 
 import re
 from collections.abc import Iterable, Iterator
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 from urllib.parse import quote
 
 import msgspec
@@ -30,7 +30,12 @@ class Entry(msgspec.Struct, gc=False):
     cartridge: str | None  # None for a folder, or if it is not known
     position: int | None
     bundle: str | None = None  # for a member
-    version: str | None = None  # likewise: its checksum in the index
+    version: str | None = None  # a member's checksum in the index, or a file's last correction
+
+
+class Found(NamedTuple):
+    entries: list[Entry]
+    retired: list[str]  # the names that would match too, if they were not retired
 
 
 async def ls(client: "AsyncClient", path: str, where: bool) -> list[Entry]:
@@ -41,31 +46,56 @@ async def ls(client: "AsyncClient", path: str, where: bool) -> list[Entry]:
         except NotFound:
             pass
     folder = _as_folder(path)
-    query = InventoryQuery(by="entry", files=[_all_in(folder)] * bool(folder), where=where)
+    if not (entries := await in_folder(client, folder, where)) and folder:
+        raise await _not_found(client, path)
+    return _of_folder(folder, entries)
+
+
+async def in_folder(
+    client: "AsyncClient", folder: str, where: bool = False, retired: bool = False
+) -> list[Entry]:
+    """List what is directly in a folder, and in any whose name looks the same."""
+    files, depth = [_all_in(folder)] * bool(folder), len(folder) + 1
+    query = InventoryQuery(by="entry", files=files, where=where, retired=retired, depth=depth)
     try:
-        return await _ask(client, msgspec.structs.replace(query, depth=len(folder) + 1))
+        return await _ask(client, query)
     except NotFound:
-        raise await _not_found(client, path) from None
+        return []
 
 
-async def find(client: "AsyncClient", patterns: Iterable[str]) -> list[Entry]:
+async def find(client: "AsyncClient", patterns: Iterable[str]) -> Found:
     """Return each file that a name or a pattern matches, or that lies under a folder, once."""
 
+    async def matching(some: list[str], or_members: bool = True) -> list[Entry]:
+        query = InventoryQuery(by="entry", files=some, complete=True)
+        entries = await _ask(client, query, or_members)
+        lost = await _ask(client, msgspec.structs.replace(query, retired=True), or_members)
+        retired.update(entry.name for entry in lost)
+        return entries
+
     async def ask(some: list[str]) -> list[Entry]:
-        wanted = [_all_in(_as_folder(it)) if _is_folder(it) else it for it in some]
-        query = InventoryQuery(by="entry", files=wanted, complete=True)
         try:
-            return await _ask(client, query, len(some) == 1)
+            return await matching(some, len(some) == 1)
         except NotFound:
             if len(some) > 1:
                 return [entry for one in some for entry in await ask([one])]
-        try:
-            return await _ask(client, InventoryQuery(by="entry", files=[_all_in(f"{some[0]}/")]))
-        except NotFound:
-            raise await _not_found(client, some[0]) from None
+        return await under(some[0])
 
-    found = {entry.name: entry for some in _in_queries(patterns) for entry in await ask(some)}
-    return list(found.values())
+    async def under(path: str) -> list[Entry]:
+        try:
+            return _of_folder(folder := _as_folder(path), await matching([_all_in(folder)]))
+        except NotFound:
+            raise await _not_found(client, path) from None
+
+    patterns, retired = list(patterns), set[str]()
+    lists = [await ask(some) for some in _in_queries(it for it in patterns if not _is_folder(it))]
+    lists += [await under(it) for it in patterns if _is_folder(it)]
+    return Found(list({it.name: it for its in lists for it in its}.values()), sorted(retired))
+
+
+def _of_folder(folder: str, entries: list[Entry]) -> list[Entry]:
+    """Patterns ignore what a reader cannot see, but a folder that is spelt exactly is itself."""
+    return [entry for entry in entries if entry.name.startswith(folder)] or entries
 
 
 def _in_queries(patterns: Iterable[str]) -> Iterator[list[str]]:

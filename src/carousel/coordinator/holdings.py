@@ -21,6 +21,7 @@ from carousel.core.catalog.records import Phase, TaskState
 from carousel.errors import BadInput, NotFound
 from carousel.inputs import inventory, matching, unplaced, values
 from carousel.inputs.archive import Archive, Ids, Spans
+from carousel.inputs.members import Index
 from carousel.inputs.source import Source, shown
 from carousel.protocol.api import Coverage, InventoryQuery
 from carousel.protocol.base import NO_CHECKSUM
@@ -59,7 +60,10 @@ async def write(leading: LeaderContext, query: InventoryQuery, path: Path) -> No
     buffer, staged = leading.engine.scheduler.buffer, np.zeros(0, np.int32)
     staged = buffer.files() if query.where else staged
     where = _Buffered(staged[buffer.servable[staged]], staged[~buffer.servable[staged]])
-    index, indexed = await members.index_of(leading) if query.members else ([], 0)
+    if query.members:
+        index, indexed = await members.index_of(leading)
+    else:
+        index, indexed = await members.editions_alone(leading), 0
     await leading.leader.confirm()
     await leading.ask_archive(rows + indexed, _write, query, readers, where, index, path)
 
@@ -81,12 +85,12 @@ def _write(
     query: InventoryQuery,
     readers: list[_Readers],
     where: _Buffered,
-    index: list[Path],
+    index: Index,
     path: Path,
 ) -> None:
     parts = _files(archive, query, readers)
     if query.by == "entry":
-        whole = _of_members(archive, index, query) if query.members else _of_files(archive, query)
+        whole = (_of_members if query.members else _of_files)(archive, index, query)
         parts = _entries(whole, query, where)
     elif query.by != "file":
         parts = iter([_summed(parts, query)])
@@ -118,24 +122,24 @@ def _files(
         yield unplaced.as_listed(files).drop(inventory.ORDERS) if query.by == "file" else files
 
 
-def _of_files(archive: Archive, query: InventoryQuery) -> Iterator[pl.DataFrame]:
+def _of_files(archive: Archive, index: Index, query: InventoryQuery) -> Iterator[pl.DataFrame]:
+    """A file's edition stands for its version, since a correction may change nothing else."""
     adler32 = pl.col("adler32")
     for ids in chain([np.zeros(0, np.int32)], archive.parts(_chosen(archive, query))):
-        ids = ids[archive.is_listed(ids)]
+        ids = ids[archive.is_listed(ids) != query.retired]
         yield unplaced.as_listed(archive.take(ids, inventory.WITH_ORDERS.names)).select(
             "size",
             "position",
             pl.when(adler32 != NO_CHECKSUM).then(adler32),
             pl.when(~unplaced.in_tranche("cartridge")).then("cartridge"),
             name="file",
-            **dict.fromkeys(("bundle", "version"), pl.lit(None, pl.String)),
+            bundle=pl.lit(None, pl.String),
+            version=index.editions_of(ids).replace(0, None).cast(pl.String),
             id=ids,
         )
 
 
-def _of_members(
-    archive: Archive, index: list[Path], query: InventoryQuery
-) -> Iterator[pl.DataFrame]:
+def _of_members(archive: Archive, index: Index, query: InventoryQuery) -> Iterator[pl.DataFrame]:
     """A member's position is within its bundle, and its checksum stands for its version."""
     rows, adler32 = members.entries(archive, index, query), pl.lit(None, pl.Int64)
     yield rows.select(

@@ -5,6 +5,7 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 from msgspec.structs import asdict, replace
@@ -21,6 +22,8 @@ from carousel.core.catalog.bulk import FileBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.steps import Ints
 from carousel.core.catalog.ties import head_of
+from carousel.errors import Conflict
+from carousel.inputs import folders
 from carousel.inputs.unplaced import Shape
 from carousel.protocol.api import InventoryOutcome, InventoryRequest
 from carousel.protocol.commands import Outcome
@@ -40,6 +43,8 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
             found, scanned = await caller.awaits(
                 leading.ask_archive(rows, preparation.compare_inventory, *work)
             )
+            if request.verb == "correct" and found.notes and not found.changed:
+                raise Conflict(f"nothing was corrected: {found.notes[-1]}")  # it may be a rewrite
             if request.dry_run:
                 return await _preview(leading, found, paths[-1])
             added, moved, corrected = [await _publish(leading, path) for path in paths]
@@ -87,6 +92,18 @@ async def _preview(leading: LeaderContext, found: InventoryOutcome, corrections:
         parts.append(outcome.message)
     outcome.message = f"dry run: {'; '.join(parts)}"
     return outcome
+
+
+async def require_same_folders(
+    leading: LeaderContext, campaign: Campaign, named: list[str] | None
+) -> None:
+    """A folder's task keeps its list of files, so a redo must not pass for the folder of today."""
+    root = campaign.root
+    if root.facts.declared.arity_under(root.spec).folders and named != []:
+        tasks = root.tasks
+        names = pa.array(named) if named else tasks.names.array(np.arange(len(tasks.names)))
+        last = int(await asyncio.to_thread(tasks.inputs.max))
+        await leading.ask_archive(len(names), folders.refuse_gains, names, last)
 
 
 async def write_outdated(leading: LeaderContext, campaign: Campaign, path: Path) -> None:

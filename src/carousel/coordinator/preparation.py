@@ -21,7 +21,6 @@ from carousel.inputs.unplaced import Shape
 from carousel.protocol import arity, template
 from carousel.protocol.api import MAX_DIFFERING, InventoryOutcome, InventoryRequest, Submission
 from carousel.protocol.arity import Arity
-from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.braces import Scope
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.sizes import require_small
@@ -58,15 +57,8 @@ def compare_inventory(
     found.added, found.moved = len(changes.added), len(changes.moved)
     if request.verb != "scan" and (vague := changes.added["position"].null_count):
         found.notes.append(f"no position is known for {count_of(vague, 'new file')}")
-    if (
-        request.verb == "correct"
-        and not found.changed
-        and NO_CHECKSUM in pl.Series(offered["adler32"])
-    ):
-        found.notes.append(
-            "every row equals its entry. If a file was written anew at the same size, give its "
-            "`adler32`"
-        )
+    if request.verb == "correct":
+        found.notes += comparison.unexplained(offered, changes)
     return found, scanned
 
 
@@ -91,7 +83,7 @@ def resolve_tasks(
     lenient: bool,
     is_new: bool,
     paths: list[Path],
-    index: list[Path] | None = None,
+    index: members.Index | None = None,
 ) -> Resolution:
     """Check a submission, and write three tables: its tasks if they may run, any unknown inputs,
     and the tasks that are left out for those.
@@ -125,7 +117,7 @@ def names_members(upload: Path) -> bool:
 
 
 def _resolved(
-    archive: Archive, upload: Path, skip_unknown: bool, index: list[Path] | None
+    archive: Archive, upload: Path, skip_unknown: bool, index: members.Index | None
 ) -> resolve.Resolved:
     if index is None:
         return resolve.resolve_parts(tables.upload_parts(upload), archive, skip_unknown)

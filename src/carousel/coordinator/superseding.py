@@ -12,7 +12,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from carousel.coordinator import calls, tables
+from carousel.coordinator import calls, inventory, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import SIGNATURE
@@ -51,6 +51,8 @@ async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome
         if command.tasks is not None:
             named = await caller.awaits(_find(leading, parent, command.tasks))
         repeat, known = redos.repeat(command, named), len(leading.catalog.campaigns)
+        if not repeat:
+            await inventory.require_same_folders(leading, parent, command.tasks)
         with _owing_its_follow_up(leading, command):
             outcome = repeat or await _carry_out(leading, command, named)
             if (repeat or outcome.tasks) and not command.dry_run:

@@ -13,7 +13,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from carousel.common import units
-from carousel.core.catalog.bulk import FIELD
+from carousel.core.catalog.bulk import DATASET, FIELD
 from carousel.errors import BadInput
 from carousel.inputs import companions, listings, rucio, selection, values
 from carousel.inputs.document import Dictionary, Document, Keys
@@ -459,6 +459,10 @@ def _select(document: Document, inputs: _Inputs, spec: CampaignSpec) -> pa.Table
     values.text(source, rows, "name", values.MAX_FILE_NAME_BYTES)
     kind = _kind(inputs)
     if kind == "tasks" and (rows["name"] == rows["task"].cast(pl.String) + "/").all():
+        for column in (it for it in rows.columns if it == DATASET or it.startswith(FIELD)):
+            cause = f"a table of folders cannot have the column {column.removeprefix(FIELD)!r}"
+            cause += ", since a folder's task takes nothing but its name. Delete the column"
+            raise document.error(("inputs", key), cause)
         kind, rows = "folders", rows.select("name", "line")  # it is a remainder of folders
     if inputs.optional_files and kind != "folders":
         raise document.error(("inputs", "optional_files"), "this table lists no folders")

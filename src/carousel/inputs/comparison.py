@@ -8,6 +8,7 @@ import numpy as np
 import polars as pl
 import pyarrow as pa
 
+from carousel.common.units import count
 from carousel.core.plan.demand import distinct
 from carousel.errors import BadInput, Conflict, TooLarge
 from carousel.inputs import inventory
@@ -34,6 +35,21 @@ def compare(
     if len(archive) + len(changes.added) > inventory.MAX_FILES:
         raise TooLarge(f"an inventory holds {inventory.MAX_FILES:,} files at most")
     return changes
+
+
+def unexplained(offered: pa.Table, changes: Changes) -> list[str]:
+    """Return a note on a correction's rows that equal their entries and have no checksum."""
+    rows = pl.DataFrame(offered.select(["file", "adler32"]))
+    names = rows.filter(pl.col("adler32").fill_null(NO_CHECKSUM) == NO_CHECKSUM)["file"]
+    for table in filter(len, changes):
+        names = names.filter(~names.is_in(pl.Series(table["file"]).implode()))
+    if not len(names):
+        return []
+    return [
+        f"no checksum shows new content for {count(len(names), 'file')} with an unchanged entry, "
+        f"such as {shown(names[0])}. For files that were written anew at the same size, give "
+        "their `adler32`, or list only those and add --rewritten"
+    ]
 
 
 def under_known_names(archive: Archive, offered: pa.Table, most_slashes: int) -> pa.Table:

@@ -1,5 +1,6 @@
 """Makes a task of each folder of the inventory that a pattern matches."""
 
+import re
 from collections.abc import Iterator
 from os.path import commonprefix
 from typing import NamedTuple
@@ -7,7 +8,7 @@ from typing import NamedTuple
 import polars as pl
 import pyarrow as pa
 
-from carousel.errors import BadInput
+from carousel.errors import BadInput, Conflict
 from carousel.inputs import companions, matching, values
 from carousel.inputs.archive import Archive, Spans
 from carousel.inputs.lookup import ABSENT
@@ -65,6 +66,24 @@ def find(rules: Rules, source: Source, rows: pl.DataFrame, archive: Archive, ski
     left = pl.concat(it.select("folder", "name", pl.col("line").cast(pl.Int64)) for it in lacking)
     tasks = tasks.filter(~_FOLDER.is_in(left["folder"].implode())).select(task="folder", files="id")
     return Found(tasks.to_arrow(compat_level=pl.CompatLevel.oldest()), left)
+
+
+def refuse_gains(archive: Archive, folders: pa.Array, last_listed: int) -> None:
+    """Refuse to run these folders' tasks again if one has a file after the id `last_listed`."""
+    names = pl.Series("folder", folders)
+    start = commonprefix(list(values.look(names.sort().gather([0, -1]))))  # noqa: RUF071
+    near = archive.starting_with(re.split(r"[^!-~]", start)[0])
+    for part in _files(archive, near):
+        part = part.filter(pl.col("id") > last_listed)
+        above = part.filter(archive.is_listed(part["id"].to_numpy())).select("name", "parent")
+        while len(above := above.drop_nulls().unique("parent")):
+            for name, folder in above.filter(pl.col("parent").is_in(names.implode()))[:1].rows():
+                raise Conflict(
+                    f"the folder {shown(folder)} has gained {shown(name)} since the submission, "
+                    "and a redo would not read that. Submit the folder in a new campaign, and "
+                    "name any other tasks to redo with --task or --from-file"
+                )
+            above = above.with_columns(pl.col("parent").str.extract(_PARENT))
 
 
 def _files(archive: Archive, among: Spans) -> Iterator[pl.DataFrame]:

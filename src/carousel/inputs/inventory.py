@@ -42,6 +42,7 @@ _STATED_BASES: dict[str, values.Base] = {"adler32_hex": 16, "adler32_decimal": 1
 _OFFSET_BITS = 41  # of an order that stands for SECTION+OFFSET: a section may have 2 TB
 _TOTAL = r"(?i)^\W*(?:grand |sub-?)?(?:totals?|totale|totaal|sum|summe|(?:ins)?gesamt)\W*$"
 _ESTIMATED = {b"carousel.positions": b"estimated"}
+_REWRITTEN = {b"carousel.content": b"rewritten"}
 _LIBRARIES_NAMED = {b"carousel.libraries": b"named"}
 
 COLUMNS = Columns(
@@ -460,6 +461,7 @@ def compare(
     both = both.with_columns(lone=pl.col("second_cartridge").is_null())
     both = both.with_columns(values.look(both["old_dataset"]))
     is_named = _LIBRARIES_NAMED.items() <= (offered.schema.metadata or {}).items()
+    is_stated = _REWRITTEN.items() <= (offered.schema.metadata or {}).items()
     stays = listed(known)
     other = ~stays[both["id"].to_numpy()]
     if SPARE in offered.column_names:
@@ -469,7 +471,7 @@ def compare(
         both.with_columns(retired=pl.Series(other)), correct, is_named
     )
     if correct:
-        other |= both.select(_rewritten()).to_series().to_numpy()
+        other |= both.select(_rewritten(is_stated)).to_series().to_numpy()
     dataset = pl.when(pl.col("dataset") != "").then("dataset").otherwise("old_dataset")
     corrected = _with_known_orders(both.filter(other)).with_columns(dataset)
     corrected = corrected.select("id", *WITH_ORDERS.names, gained=pl.lit(False))
@@ -525,17 +527,18 @@ def _matched(both: pl.DataFrame) -> pl.DataFrame:
     return both.with_columns(unplaced.take("second_", "old_second_", pl.col("is_first")))
 
 
-def _rewritten() -> pl.Expr:
-    """In a correction, only equal checksums show that a file at a new place has its old content.
-    Nothing shows that what was read earlier had a checksum that is given only now.
+def _rewritten(is_stated: bool) -> pl.Expr:
+    """In a correction, only equal checksums show that a file has its old content, if it is at a new
+    place or `is_stated` to be written anew. Nothing shows that what was read earlier had a checksum
+    that is given only now.
     """
 
     def differs(column: str) -> pl.Expr:
         return pl.col(column) != pl.col(f"old_{column}")
 
     summed = pl.col("adler32") != NO_CHECKSUM
-    moved = _elsewhere("") | _second_has_moved()
-    return differs("size") | pl.when(summed).then(differs("adler32")).otherwise(moved)
+    unproven = _elsewhere("") | _second_has_moved() | is_stated
+    return differs("size") | pl.when(summed).then(differs("adler32")).otherwise(unproven)
 
 
 def _second_has_moved() -> pl.Expr:
@@ -595,6 +598,11 @@ def with_guesses(files: pa.Table, guesser: unplaced.Guesser) -> pa.Table:
     for name in set(files.column_names).difference(WITH_ORDERS.names):
         table = table.add_column(0 if name == "id" else table.num_columns, name, files[name])
     return table
+
+
+def as_rewritten(offered: pa.Table) -> pa.Table:
+    """Add the operator's word that these files were written anew."""
+    return offered.replace_schema_metadata((offered.schema.metadata or {}) | _REWRITTEN)
 
 
 def is_estimated(offered: pa.Table) -> bool:

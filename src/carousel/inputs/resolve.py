@@ -407,7 +407,8 @@ def _expand(
 
 def _as_named(rules: Rules, rows: pl.DataFrame, archive: Archive, ids: Ids) -> Ids:
     """Order the files that these rows match."""
-    if not (rules.as_named and rules.kind == "patterns" and len(ids)) or _groups(rules):
+    is_regrouped = _groups(rules) and rules.by_dataset
+    if not (rules.as_named and rules.kind == "patterns" and len(ids)) or is_regrouped:
         return _ordered(rules, ids, archive)
     if ABSENT in (named := archive.rows_of(rows["name"])):
         return grouping.in_order_of_names(ids, archive, by_dataset=False)

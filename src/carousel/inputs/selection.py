@@ -50,7 +50,7 @@ class Rules(Strict, frozen=True, kw_only=True):
     optional_files: list[str] = []  # patterns of retired files without which a folder is whole
     open: bool = False  # the patterns also take files that are added later
     by_dataset: bool = False  # a task ends where the dataset changes, as it does for `datasets`
-    as_named: bool = False  # tasks of one file keep the order of whole names, or else go by name
+    as_named: bool = False  # tasks keep the order of whole names, or else go by name
 
 
 def pack(rules: Rules, rows: pl.DataFrame) -> pa.Table:

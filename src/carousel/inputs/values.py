@@ -23,6 +23,7 @@ _GROUPED = (
 _ONCE_GROUPED = r"^[1-9][0-9]{0,2}[.,][0-9]{3}$"
 # Joiners do show between the letters of some scripts, and in emoji.
 _UNSEEN = r"[\p{Cf}--\u200c\u200d]|(^|[ -~])\p{Cf}+|\p{Cf}+([ -~]|$)"
+ODD = r"[^ -~]|  |^ | $"  # only such a name can differ from its `look`
 _NUMBER_COLUMNS = ("size", "position", "second_position")
 NO_CHECKSUM_WORDS = ["", "-", "-1", "none", "(none)", "null", "na", "n/a", "nan"]
 Base = Literal[10, 16]
@@ -65,7 +66,7 @@ def look(names: pl.Series) -> pl.Series:
     """The same text for names that a reader cannot tell apart: by their spaces, by characters that
     do not show, or by how their accents are encoded.
     """
-    odd = names.str.contains(r"[^ -~]|  |^ | $").fill_null(False)
+    odd = names.str.contains(ODD).fill_null(False)
     if not odd.any():
         return names
     plain = names.filter(odd).str.normalize("NFC").str.replace_all(_UNSEEN, "${1}${2}")

@@ -1,8 +1,8 @@
 """Fetches a member of a bundle: only its range of the staged copy, checked against the index."""
 
 import hashlib
-import os
 import tarfile
+import tempfile
 import zlib
 from collections.abc import Iterator
 from functools import partial
@@ -49,7 +49,7 @@ def download(call: Call, copy: int, member: Member, size: int, path: Path) -> in
         if member.form == "plain":
             call.download(get, keep)
             return check.adler32_if_right(size)
-        with open(os.open(path.parent, os.O_TMPFILE | os.O_RDWR, 0o600), "w+b") as stored:
+        with tempfile.TemporaryFile(dir=path.parent) as stored:
             call.download(get, stored.write)
             stored.seek(0)
             try:
