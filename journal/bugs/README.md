@@ -1212,3 +1212,6 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [restore-lifts-a-lowered-cap](restore-lifts-a-lowered-cap.md) | A restore undid a lowered cap |
 | [passing-disk-errors-end-the-node](passing-disk-errors-end-the-node.md) | Passing disk errors ended a storage node |
 | [damaged-row-passes-a-failover](damaged-row-passes-a-failover.md) | A lost row left an output with one copy, unseen |
+| [register-revives-deleted-replicas](register-revives-deleted-replicas.md) | `register` entered again what Rucio had deleted, and one lost file stopped it |
+| [registered-address-leads-nowhere](registered-address-leads-nowhere.md) | A file with `=`, `+` or a space was registered at a path that does not exist |
+| [rucio-loses-replicas-at-a-former-place](rucio-loses-replicas-at-a-former-place.md) | `register` gave the replicas at a former place to the reaper |

@@ -3,7 +3,6 @@
 import subprocess
 import zlib
 from pathlib import Path
-from urllib.parse import unquote
 
 import pytest
 
@@ -59,7 +58,7 @@ def contents(carousel, name):
     for run in RUNS:
         for file in carousel.rucio.list_replicas([{"scope": SCOPE, "name": f"{name}.{run}"}]):
             (url,) = file["pfns"]
-            data = Path(unquote(url[url.index(str(carousel.folder)) :])).read_bytes()
+            data = Path(url[url.index(str(carousel.folder)) :]).read_bytes()
             assert (file["bytes"], file["adler32"]) == (len(data), f"{zlib.adler32(data):08x}")
             assert data.decode().startswith(run)
             found.append(data.decode().strip())
@@ -106,8 +105,55 @@ def test_it_names_the_files_that_rucio_keeps_at_an_earlier_destination(carousel)
     carousel("amend", "moves", "--destination", carousel.folder / "second")
     carousel.client.wait(["moves"])
     assert running.once().at_old_paths == {f"{SCOPE}:moves.{run}": FILES for run in RUNS}
-    assert "4 files at their old paths" in carousel("register", *options("moves"))
+    assert "4 files at their old paths" in carousel("register", *options("moves"), status=1)
     assert contents(carousel, "moves") == OLD
+    first = next(carousel.rucio.list_files(SCOPE, "moves.run1"))["name"]
+    carousel("redo", "moves", "--revision", 1, "--name", "moves-2", "--yes")
+    carousel.client.wait(["moves"])
+    carousel("collect", "moves", "--yes")
+    assert "4 detached, 0 removed" in carousel("register", *options("moves"))
+    assert next(carousel.rucio.list_replicas([{"scope": SCOPE, "name": first}]))["pfns"]
+
+
+@pytest.mark.parametrize("routes", [1, 2])
+def test_a_replica_that_rucio_has_deleted_is_not_entered_again(carousel, monkeypatch, routes):
+    from rucio.client import Client as Rucio
+
+    name, places = f"reaped{routes}", [carousel.folder / f"route{n}" for n in range(routes)]
+    there = {"url": str(carousel.folder / "results"), "path": "{output_id}/{file}"}
+    there["routes"] = [{"files": "*.root", "url": str(it)} for it in places]
+    submit(carousel, name, destination=there)
+    words = "register", *options(name), "--under", places[0].as_uri()
+    assert "4 added" in carousel(*words)
+    monkeypatch.setattr(Rucio, "list_replicas", lambda *_, **__: [])  # only a daemon may delete
+    monkeypatch.setattr(Rucio, "add_replicas", lambda *_, **__: pytest.fail("it is entered again"))
+    again = registration(carousel, name)
+    again.under = places[0].as_uri()
+    assert (sum(again.once().gone.values()), again.done.ending) == (4, "complete")
+
+
+def test_a_lost_file_keeps_no_other_out_and_its_dataset_open(carousel, monkeypatch):
+    from rucio.client import Client as Rucio
+
+    submit(carousel, "loses")
+    carousel("register", *options("loses"))
+    lost, real = (
+        min(it["name"] for it in carousel.rucio.list_files(SCOPE, "loses.run1")),
+        Rucio.get_metadata_bulk,
+    )
+    carousel.rucio.set_status(SCOPE, "loses.run1", open=True)
+    carousel.rucio.detach_dids(SCOPE, "loses.run1", [{"scope": SCOPE, "name": lost}])
+
+    def as_the_daemon_leaves_it(rucio, dids):
+        return [
+            it | {"availability": "LOST"} if it["name"] == lost else it for it in real(rucio, dids)
+        ]
+
+    monkeypatch.setattr(Rucio, "get_metadata_bulk", as_the_daemon_leaves_it)
+    redo(carousel, "loses", 3)
+    done = registration(carousel, "loses").once()
+    assert (done.added, done.gone, done.ending) == (1, {f"{SCOPE}:loses.run1": 1}, "incomplete")
+    assert carousel.rucio.get_metadata(SCOPE, "loses.run1")["is_open"]
 
 
 def test_only_the_route_that_under_names_is_registered(carousel):

@@ -61,7 +61,9 @@ def register_outputs(
             f", since there is no valid delivered output of {units.count(job.done.lacking, 'task')}"
         )
     common.emit(job.done, as_json, f"{_summary(job.done)}. The datasets are {state}.")
-    raise typer.Exit(Exit.INCOMPLETE if job.done.ending == "incomplete" else Exit.OK)
+    if job.done.ending == "incomplete":
+        raise typer.Exit(Exit.INCOMPLETE)
+    raise typer.Exit(Exit.FAILED if job.done.at_old_paths else Exit.OK)
 
 
 def _summary(done: "Registered") -> str:
@@ -74,6 +76,11 @@ def _summary(done: "Registered") -> str:
         words += (
             f". It lists {units.count(stale, 'file')} at their old paths, since it cannot move a "
             "replica: do not remove the earlier destination"
+        )
+    if gone := sum(done.gone.values()):
+        words += (
+            f". It has deleted or lost {units.count(gone, 'file')} at this RSE, which are not "
+            "entered again: `redo` the tasks of any that it has nowhere else"
         )
     return words
 

@@ -13,9 +13,10 @@ from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from decimal import Decimal
+from functools import partial
 from pathlib import PurePosixPath
 from typing import TYPE_CHECKING, Any, TypeVar
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 
 import msgspec
 import polars as pl
@@ -46,6 +47,8 @@ class Registered(msgspec.Struct, kw_only=True):
     removed: int = 0
     # By dataset: the files that were delivered again within the RSE. Rucio keeps their old paths.
     at_old_paths: dict[str, int] = {}
+    # By dataset: the files that Rucio has had at the RSE, and has deleted or declared bad or lost.
+    gone: dict[str, int] = {}
     # The campaign's, but "complete" only if every task has a delivered output that stands. The
     # datasets are then closed.
     ending: Ending | None = None
@@ -68,7 +71,8 @@ class Registration:
         self._scope, self._template = server.scope_and_name(self.dataset)
         if re.search("[{}]", self.dataset.replace("{dataset}", "")) or "{" in self._scope:
             raise BadInput("the name of a dataset in Rucio takes no placeholder but {dataset}")
-        self._wants = matcher(self.files)
+        self._wants, self._mark = matcher(self.files), {f"registered_at_{self.rse}": True}
+        self._lost = Counter[str]()  # by dataset: the files that Rucio has declared lost
         self._forget()
 
     def _forget(self) -> None:
@@ -77,7 +81,10 @@ class Registration:
         self._replicas: defaultdict[str, dict[str, File]] = defaultdict(dict)
         # By dataset: the files with their URLs, and whether the dataset is closed.
         self._settled: dict[str, tuple[dict[str, str], bool]] = {}
-        self._removed: set[str] = set()  # collected outputs that have no replica any more
+        self._urls: defaultdict[str, set[str]] = defaultdict(set)  # by file, also those not `under`
+        self._collected: defaultdict[str, set[str]] = defaultdict(
+            set
+        )  # of those, until Rucio knows
         self._others: set[str] = set()  # datasets with a matching name and no file of ours
         self._ending: Ending | None = None  # the campaign's
         self._is_behind = True
@@ -133,14 +140,20 @@ class Registration:
             self._cursor, self._is_behind = page.cursor, True
 
     def _note(self, entry: Entry) -> None:
+        files = {
+            file.url: (f"{entry.campaign}.{entry.output_id}.{_escaped(file.name)}", file)
+            for file in entry.files
+            if self._wants(file.name)
+        }
+        for url, (name, _) in files.items():
+            (self._collected if entry.event == "collected" else self._urls)[name].add(url)
         last = self._last.get(entry.output_id)
         if last and last.event == "collected":  # a tombstone is final
             return
-        for file in entry.files if entry.event == "delivered" else ():
-            if file.url.startswith(self.under) and self._wants(file.name):
-                name = f"{entry.campaign}.{entry.output_id}.{_escaped(file.name)}"
+        for url, (name, file) in files.items() if entry.event == "delivered" else ():
+            if url.startswith(self.under):
                 known = self._replicas[entry.output_id].get(name, {}).get("adler32")
-                replica = {"bytes": file.size, "adler32": file.adler32 or known, "pfn": file.url}
+                replica = {"bytes": file.size, "adler32": file.adler32 or known, "pfn": _pfn(url)}
                 self._replicas[entry.output_id][name] = self._did(name) | replica
         self._last[entry.output_id] = msgspec.structs.replace(entry, files=[], empty_folders=[])
 
@@ -174,6 +187,8 @@ class Registration:
                 self._bring_in_line(rucio, dataset, files, void, valid, not lacking[dataset])
                 self._settled[dataset] = goal
         self.done.datasets = {f"{self._scope}:{it}": len(its) for it, its in wanted.items() if its}
+        if self._lost.total() and self.done.ending == "complete":
+            self.done.ending = "incomplete"
         self._remove_collected(rucio)
 
     def _emptied(self, rucio: Any, present: Collection[str], void: set[str]) -> set[str]:
@@ -219,7 +234,14 @@ class Registration:
             is_open = rucio.add_dataset(**did)
         listed = {it["name"] for it in rucio.list_files(**did) if it["scope"] == self._scope}
         replicas = self._replicas_of(rucio, [did])
-        missing = sorted(wanted.keys() - (listed & replicas.keys()))
+        unseen = wanted.keys() - (listed & replicas.keys())
+        known = self._known(rucio, unseen)
+        lost = {name for name, availability in known.items() if availability != "AVAILABLE"}
+        gone = {name for name in known.keys() - replicas.keys() if self._was_here(rucio, name)}
+        gone = lost | (gone - self._replicas_of(rucio, list(map(self._did, gone))).keys())
+        missing, is_whole = sorted(unseen - lost - (gone & listed)), is_whole and not lost
+        _set_count(self.done.gone, f"{self._scope}:{dataset}", len(gone))
+        self._lost[dataset] = len(lost)
         if not is_open and (
             missing or listed & void or not is_whole
         ):  # a redo has come after the end
@@ -228,14 +250,36 @@ class Registration:
             rucio.detach_dids(**did, dids=list(map(self._did, names)))
             self.done.detached += len(names)
         for names in _batches(missing):
-            files = [self._described(*wanted[name], rows) for name in names]
-            rucio.add_replicas(rse=self.rse, files=files, ignore_availability=False)
+            if files := [self._described(*wanted[it], rows) for it in names if it not in gone]:
+                rucio.add_replicas(rse=self.rse, files=files, ignore_availability=False)
+            if self.parents and (older := [it for it in names if it in known]):
+                rucio.set_dids_metadata_bulk([self._did(it) | {"meta": self._mark} for it in older])
             attachment = did | {"dids": list(map(self._did, names))}
             rucio.attach_dids_to_dids([attachment], ignore_duplicate=True)
             self.done.added += len(names)
         self._note_old_paths(rucio, dataset, wanted, replicas)
-        if is_open and self.done.ending == "complete":
+        if is_open and is_whole and self.done.ending == "complete":
             rucio.close(**did)
+
+    def _known(self, rucio: Any, names: Collection[str]) -> dict[str, str]:
+        """Return the availability of those of these files that Rucio has heard of."""
+        from rucio.common.exception import DataIdentifierNotFound
+
+        found = {}
+        for some in _batches(sorted(names)):
+            with suppress(DataIdentifierNotFound):
+                for it in rucio.get_metadata_bulk(list(map(self._did, some))):
+                    found[it["name"]] = it["availability"]
+        return found
+
+    def _was_here(self, rucio: Any, name: str) -> bool:
+        """Say whether a file that Rucio knows has had its replica at this RSE. That is Rucio's to
+        delete, so it is never entered again. Only a file with several URLs can have had none here.
+        """
+        if len(self._urls[name]) == 1:
+            return True
+        marks = rucio.get_metadata(self._scope, name, "ALL") if self.parents else {}
+        return self._mark.keys() <= marks.keys()
 
     def _note_old_paths(
         self,
@@ -249,13 +293,12 @@ class Registration:
         for name in wanted.keys() & replicas.keys():
             paths = {_path_in_rse(url, protocols) for url in replicas[name]}
             count += _path_in_rse(wanted[name][0]["pfn"], protocols) not in {None, *paths}
-        self.done.at_old_paths.pop(key := f"{self._scope}:{dataset}", None)
-        if count:
-            self.done.at_old_paths[key] = count
+        _set_count(self.done.at_old_paths, f"{self._scope}:{dataset}", count)
 
     def _replicas_of(self, rucio: Any, dids: list[File]) -> dict[str, list[str]]:
         """Return the URLs of each file that is available at the RSE."""
-        found = rucio.list_replicas(dids, rse_expression=self.rse, resolve_archives=False)
+        ask = partial(rucio.list_replicas, rse_expression=self.rse, resolve_archives=False)
+        found = (it for some in _batches(dids) for it in ask(some))
         return {
             it["name"]: list(it["pfns"])
             for it in found
@@ -267,24 +310,40 @@ class Registration:
         output = f"the output of task {row['task']} of {self.campaign}"
         if not file["adler32"]:
             raise BadInput(f"{output} was listed with no Adler-32, which Rucio needs: redo it")
+        if re.search("[?#]", file["pfn"]):
+            raise BadInput(f"Rucio would cut the path of {file['pfn']}: leave it out with --files")
         if self.events:
             events = json.loads(row["counters"] or "{}", parse_float=Decimal).get(self.events)
             if not isinstance(events, int):
                 raise BadInput(f"{output} has no counter {self.events} with a whole number")
             meta["events"] = events
         if self.parents:
-            meta["parents"] = row["inputs"]
+            meta |= {"parents": row["inputs"], **self._mark}
         return file | {"meta": meta}
 
     def _remove_collected(self, rucio: Any) -> None:
-        collected = {it for it, last in self._last.items() if last.event == "collected"}
-        due = [name for it in sorted(collected - self._removed) for name in self._replicas[it]]
-        for names in _batches(due):
-            if there := self._replicas_of(rucio, list(map(self._did, names))):
-                files = [self._did(name) | {"state": BEING_DELETED} for name in sorted(there)]
-                rucio.update_replicas_states(rse=self.rse, files=files)
-                self.done.removed += len(files)
-        self._removed = collected
+        """Only the replica at the removed file's own path goes. One at an earlier place stays."""
+        protocols, due = rucio.get_protocols(self.rse) if self._collected else [], []
+        for name, urls in self._replicas_of(rucio, list(map(self._did, self._collected))).items():
+            spellings = {it for url in self._collected[name] for it in (url, _pfn(url))}
+            removed = {_path_in_rse(url, protocols) for url in spellings} - {None}
+            if any(_path_in_rse(url, protocols) in removed for url in urls):
+                due.append(self._did(name) | {"state": BEING_DELETED})
+        for files in _batches(due):
+            rucio.update_replicas_states(rse=self.rse, files=files)
+            self.done.removed += len(files)
+        self._collected.clear()
+
+
+def _pfn(url: str) -> str:
+    """Rucio takes a folder's path as it is. Over HTTP its clients send it as a URL."""
+    return unquote(url) if url.startswith("file:") else url
+
+
+def _set_count(counts: dict[str, int], key: str, count: int) -> None:
+    counts.pop(key, None)
+    if count:
+        counts[key] = count
 
 
 def _path_in_rse(url: str, protocols: list[dict[str, Any]]) -> str | None:
