@@ -1144,6 +1144,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [part-of-a-group-passes-for-the-total](part-of-a-group-passes-for-the-total.md) | The sum of a part of a group was delivered as the total |
 | [collect-trusts-the-nodes-copies](collect-trusts-the-nodes-copies.md) | `collect` removed a file whose successor was damaged at the destination |
 | [rucio-dataset-closed-short](rucio-dataset-closed-short.md) | `register` closed a dataset that lacked tasks' files |
+| [flawed-outputs-pass-for-good](flawed-outputs-pass-for-good.md) | Outdated and doubtful outputs were approved, delivered, summed and registered |
+| [status-derives-flaws-for-each-row](status-derives-flaws-for-each-row.md) | `status` during a large redo stopped all commits |
 | [groups-gave-wrong-results](groups-gave-wrong-results.md) | Datasets, groups, inputs and patterns gave wrong results with exit 0 |
 | [shared-input-writable-once](shared-input-writable-once.md) | A shared input was writable only for a worker's first task |
 | [connections-judge-certificates-differently](connections-judge-certificates-differently.md) | Storage nodes showed the token to a revoked server, and judged certificates unlike the gateway |

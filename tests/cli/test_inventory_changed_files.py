@@ -55,6 +55,11 @@ def test_a_file_that_grew_is_reported_for_its_reader_and_the_step_until_they_are
     is_reported()
     carousel("inventory", "correct", "cluster/differing.parquet", "--yes")
     is_reported()
+    assert carousel.client.manifest("read")["state"].to_pylist() == ["outdated", "committed"]
+    told = carousel("outputs", "sum", "--fetch", "old", "--delete", "--yes", status=7)
+    assert "OUTDATED" in told and not list(carousel.folder.glob("old/*/all"))
+    carousel("outputs", "sum", "--fetch", "old", "--unreplaced")
+    assert [it.read_text() for it in carousel.folder.glob("old/*/all")] == ["halfwhole"]
 
     carousel("inventory", "outdated", "read", "--tasks-to", "old.txt")
     carousel("redo", "read", "--from-file", "old.txt", "--name", "again", "--yes")

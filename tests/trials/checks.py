@@ -347,7 +347,7 @@ class Checker(Observer):
             winners = {task: int(campaign.attempt[task]) for task in account.winners}
             same = campaign.state.tolist() == account.states and winners == account.winners
             require(same, "catalog differs", f"{campaign.name} in {whose}")
-        wrong = wrong_sums(catalog, self.books.accounts, self.books.withdrawn)
+        wrong = wrong_sums(catalog, self.books)
         require(not wrong, "sums differ", f"{wrong} in {whose}")
         for file, claims in enumerate(catalog.files.claims.tolist()):
             due = sum(len(account.claimants(file)) for account in self.books.accounts)

@@ -3,26 +3,38 @@
 from carousel.coordinator import manifest
 from carousel.core.catalog.account import redo_forgotten
 from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.standing import under_review
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.ties import head_of
 from carousel.sim.workers import measure_of
-from tests.trials.books import Account
+from tests.trials.books import Account, Books
 
 
-def wrong_sums(catalog: Catalog, accounts: list[Account], withdrawn: set[int]) -> list[str]:
+def _stands(books: Books, account: Account, task: int) -> bool:
+    """Its revision has not been withdrawn, and no input has been corrected since it ran."""
+    winner, floors = account.winners[task], books.file_floors
+    is_outdated = floors and any(winner < floors.get(it, 0) for it in account.declared.inputs[task])
+    return not (winner in books.withdrawn or is_outdated)
+
+
+def wrong_sums(catalog: Catalog, books: Books) -> list[str]:
     """Name the campaigns with a wrong CPU time or peak, or counters from the wrong outputs."""
-    wrong = []
+    wrong, accounts = [], books.accounts
     for campaign, account in zip(catalog.campaigns, accounts, strict=True):
         measures, facts = list(map(measure_of, account.winners.values())), campaign.facts
         if (facts.committed_cpu_ms, facts.peak_kib) != (sum(measures), max(measures, default=0)):
             wrong.append(f"the use of {campaign.name}")
-        if campaign is not campaign.root or redo_forgotten(campaign):
+        if (
+            campaign is not campaign.root
+            or redo_forgotten(campaign)
+            or under_review(catalog, campaign)
+        ):
             continue
         valid = [
             (member.id, task)
             for member in campaign.family
             for task, state in enumerate(accounts[member.id].states)
-            if state == TaskState.COMMITTED and accounts[member.id].winners[task] not in withdrawn
+            if state == TaskState.COMMITTED and _stands(books, accounts[member.id], task)
             if task not in member.lost() or member.flags[task] & TaskFlag.DELIVERED
         ]
         tasks = (head_of(campaign) if campaign.step else campaign).longest

@@ -226,6 +226,7 @@ def outputs(
         books = client.books(campaign)
         answer: dict[str, Any] = {"books": books}
         lines = [views.books(campaign, books, _may_have_unreplaced(client, campaign, books))]
+        lines += (flawed := views.flawed(client.campaign(campaign)))
         if manifest:
             lines.append(_save_manifest(client, campaign, manifest, since, answer))
         if remainder:
@@ -254,6 +255,8 @@ def outputs(
         raise typer.Exit(Exit.FAILED)
     if link and answer["linked"].failed:
         raise typer.Exit(Exit.FAILED)
+    if (link or (fetch and not unreplaced)) and flawed:
+        raise typer.Exit(Exit.INCOMPLETE)
 
 
 def _may_have_unreplaced(client: "Client", campaign: str, books: "Books") -> bool:
@@ -314,7 +317,8 @@ def _delete(
         return agreed
     if fetched and fetched.failed > fetched.dropped + fetched.deleted:
         return Outcome(changed=False, message="Nothing was deleted, since the fetch is not whole.")
-    at_most = agreed.tasks if superseded else None  # a redo may have superseded more meanwhile
+    # A redo may have superseded more meanwhile, or outputs that were left out may stand again.
+    at_most = agreed.tasks if superseded or agreed.unreplaced else None
     return client.delete_outputs(
         campaign,
         superseded,

@@ -433,6 +433,15 @@ def books(name: str, held: "Books", unreplaced: bool = False) -> str:
     )
 
 
+def flawed(row: CampaignStatus) -> list[str]:
+    return [
+        f"{flaw}, so not delivered, fetched or linked: {count(outputs, 'output')}. "
+        f"`carousel why {row.name}` has the remedy, and --fetch DIR --unreplaced copies them."
+        for flaw, outputs in (("OUTDATED", row.outdated), ("DOUBTFUL", row.doubtful))
+        if outputs
+    ]
+
+
 def linked(result: "Linked", folder: Path) -> str:
     text = f"{folder} has links to {count(result.files, 'file')}."
     if result.removed:

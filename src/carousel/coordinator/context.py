@@ -19,6 +19,7 @@ from carousel.coordinator.residents import Residents
 from carousel.coordinator.uploads import Uploads
 from carousel.core.catalog.bulk import EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.standing import under_review
 from carousel.inputs.archive import Archive, Overrun, Version
 
 MAX_ENCLOSED_TASKS_BYTES = 2**14  # some 4,000 inputs
@@ -111,6 +112,11 @@ class LeaderContext:
         ):
             return result
         return await self.offload.run_large(most_rows + 1, work, archive, upload, *arguments)
+
+    async def reviewed(self, *campaigns: Campaign) -> None:
+        """Return once it is known which of their outputs stand. That holds until an `await`."""
+        while any(under_review(self.catalog, it) for it in campaigns):
+            await self.leader.confirm()  # which takes a turn of the core, and ends with the term
 
     async def task_ids(self, campaign: Campaign, names: list[str]) -> NDArray[np.int32]:
         if campaign.step:

@@ -25,6 +25,7 @@ _WHOLE = r"^-?[0-9]{1,18}$"
 
 
 async def sums(leading: LeaderContext, campaign: Campaign) -> Counters:
+    await leading.reviewed(campaign)
     if alarm := redo_forgotten(campaign):
         raise Conflict(alarm.text)
     books = manifest.Books.of(leading.catalog, campaign, set())

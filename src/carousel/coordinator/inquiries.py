@@ -223,6 +223,7 @@ async def write_manifest(
     with_datasets: bool = False,
 ) -> None:
     await _hear_from_nodes(leading)
+    await leading.reviewed(campaign)
     if alarm := redo_forgotten(campaign):
         raise Conflict(alarm.text)
     wanted = None

@@ -15,7 +15,8 @@ from carousel.coordinator.steps import Lineage
 from carousel.core.catalog import succession
 from carousel.core.catalog.bulk import DATASET, TaskBatch
 from carousel.core.catalog.campaign import NO_NODE, Campaign
-from carousel.core.catalog.records import Phase, TaskFlag, TaskState
+from carousel.core.catalog.records import Flaw, Phase, TaskFlag, TaskState
+from carousel.core.catalog.standing import flaws
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.texts import Texts
 from carousel.core.outputs.delivery.owed import not_found
@@ -39,6 +40,7 @@ class Books:
     holders: NDArray[np.int16]
     nodes: list[str | None]  # by id; None for one whose copies are written off
     gone: NDArray[np.bool_]  # the verdict that no node has its output
+    flaws: NDArray[np.uint8]
     doubted: Collection[int] = ()  # nodes whose copies are worth trying, and are not counted
     name: str = ""
     is_redo: bool = False
@@ -65,6 +67,7 @@ class Books:
             np.pad(campaign.holders, ((0, waiting), (0, 0))),
             [node.name if node.standing == "good" else None for node in catalog.site.nodes],
             campaign.is_gone(np.arange(campaign.listed, dtype=np.int32)),
+            np.pad(flaws(campaign, slice(None)), (0, waiting)),
             doubted,
             campaign.name,
             is_redo,
@@ -91,14 +94,15 @@ class Books:
         committed, superseded = (
             self.state == s for s in (TaskState.COMMITTED, TaskState.SUPERSEDED)
         )
+        flawed = committed & (self.flaws > 0)
         if part in ("committed", "superseded"):
-            return np.asarray(committed if part == "committed" else superseded)
+            return np.asarray(committed & ~flawed if part == "committed" else superseded)
         if part == "all":
             return np.ones(len(committed), np.bool_)
         lost = committed & self.gone & (self.flags & (TaskFlag.DROPPED | TaskFlag.DELIVERED) == 0)
         # What a later redo took from this one is in the books of their root.
         return np.asarray(
-            lost | (self.state < TaskState.COMMITTED) | superseded & (not self.is_redo)
+            lost | flawed | (self.state < TaskState.COMMITTED) | superseded & (not self.is_redo)
         )
 
 
@@ -124,6 +128,7 @@ class _Latest:
             rows = tasks.rows_in(declared)[its]
             books.state[rows], books.flags[rows] = redo.state[its], redo.flags[its]
             books.holders[rows], books.gone[rows] = redo.holders[its], redo.gone[its]
+            books.flaws[rows] = redo.flaws[its]
             latest.member[rows], latest.task[rows] = len(latest.members), its
             latest.members.append(redo)
         return latest
@@ -209,11 +214,15 @@ def _tasks(
         for its in latest.members
         for s in TaskState
     ]
+    places = member.astype(np.int32) * len(TaskState) + state
+    for flaw in (Flaw.DOUBTFUL, Flaw.OUTDATED):
+        places[(state == TaskState.COMMITTED) & (books.flaws[rows] & int(flaw) > 0)] = len(words)
+        words.append(str(flaw.name).lower())
     nodes = pl.Series([*books.nodes, None], dtype=pl.String)
     columns = {
         "task": pl.Series(declared["task"]),
         "task_id": rows,
-        "state": pl.Series(words).gather(member.astype(np.int32) * len(TaskState) + state),
+        "state": pl.Series(words).gather(places),
     }
     if names:
         files = declared["files"].combine_chunks()

@@ -72,6 +72,7 @@ def _first(files: Files, tasks: TaskBatch, steps: list[Selection], count: int) -
 
 async def report(leading: LeaderContext, campaign: Campaign) -> TrialReport:
     head = head_of(campaign)
+    await leading.reviewed(*trials.production(head))
     if not head.on_trial:
         raise Conflict(
             f"{campaign.name} is not on trial: `carousel status {campaign.name}` has its figures"

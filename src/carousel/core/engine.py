@@ -24,6 +24,7 @@ from carousel.core.context import Context, Scheduling
 from carousel.core.interface import Job, Lookup, News, Peer, Ready, Settings
 from carousel.core.outputs import deletion
 from carousel.core.outputs.replicas.manager import ReplicaManager
+from carousel.core.outputs.review import Reviews
 from carousel.core.peers.greetings import Greetings
 from carousel.core.peers.presence import Kind, Presence, State
 from carousel.core.peers.roster import Roster
@@ -61,6 +62,7 @@ class Engine(Generic[S]):
         self._judge = Judge(context, self.scheduler.steps_behind)
         self.outputs = ReplicaManager(context)
         self._intake = Intake(context, self.scheduler)
+        self._reviews = Reviews(context)
         self.outdated = OutdatedOutputs(context)
         self.corrections = Corrections(context, self.scheduler, self._intake, self.outdated)
         self._growth = Growth(context, self.scheduler, self._intake)
@@ -333,6 +335,7 @@ class Engine(Generic[S]):
             context.wake(now)
         self._judge_offers()
         context.timers.fire(now)
+        self._reviews.advance()
         while context.hang_ups:
             if (peer := context.hang_ups.pop()) in self._peers:
                 self._drop(peer)

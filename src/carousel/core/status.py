@@ -13,10 +13,11 @@ from carousel.core.blocks.block import Block
 from carousel.core.blocks.look import Look
 from carousel.core.blocks.waits import Wait, Waits
 from carousel.core.campaigns import outdated
-from carousel.core.catalog import account
+from carousel.core.catalog import account, standing
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.deliveries import unmatched_routes
 from carousel.core.catalog.records import Phase
+from carousel.core.catalog.succession import dropped_out
 from carousel.core.engine import Engine
 from carousel.core.forecast import proposal
 from carousel.core.forecast.forecaster import out_of_reach
@@ -137,7 +138,6 @@ class _Rows:
             outputs_out_of_reach=replicas.out_of_reach(queue.id),
             outputs_degraded=replicas.degraded(queue.id, self._doubted),
             outputs_unspread=replicas.unspread(queue.id),
-            outdated=self._engine.outdated.count(campaign),
         )
 
     def _with_all_that_remains(self, queue: TaskQueue, delivery: DeliveryReport) -> Wait:
@@ -146,7 +146,10 @@ class _Rows:
         name, has_run_out = campaign.name, endings.has_run_out(campaign)
         owing = (catalog.campaign(it).root.supplies for it in catalog.site.follow_ups_owed)
         block = endings.restore_hold(campaign)
-        if not block and has_run_out and delivery.left and not campaign.facts.on_trial:
+        is_unsure = wait.state != "held" and standing.under_review(catalog, campaign)
+        if not block and has_run_out and is_unsure:
+            block = kinds.REDO_PENDING(name, what="which of its outputs stand")
+        elif not block and has_run_out and delivery.left and not campaign.facts.on_trial:
             kind = kinds.DELIVERY_LATE if delivery.alarms else kinds.DELIVERING
             kind = kinds.DELIVERY_REFUSED if delivery.is_refused else kind
             block = kind(name, left=delivery.trouble or delivery.left, cures=delivery.cures)
@@ -198,12 +201,15 @@ class _Rows:
             awaited = self._engine.outputs.awaited()
             return kinds.OUT_OF_REACH(row.name, outputs=row.outputs_out_of_reach, awaited=awaited)
         if row.outdated:
-            return endings.from_alarm(kinds.OUTDATED, outdated.alarm(row.name, row.outdated))
+            alarm = outdated.alarm(self.look.catalog, campaign, row.outdated)
+            return endings.from_alarm(kinds.OUTDATED, alarm)
         if not campaign.step:
             return endings.left_undone(campaign) if row.redos else None
         parent = self.by_id[campaign.step.parent.id]
         if row.state != "done" or (row.tasks and not row.inputs_missing):
             return None
+        if len(dropped_out(campaign)):
+            return kinds.DROPPED_OUT(row.name, cause=steps.lack_of_inputs(campaign))
         kind = kinds.INPUTS_MISSING if row.inputs_missing else kinds.NOTHING_MATCHED
         kind = kinds.PARENT_CANCELLED if parent.reads and parent.state == "cancelled" else kind
         return kind(row.name, tasks=row.inputs_missing, parent=parent.name)

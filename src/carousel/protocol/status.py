@@ -134,6 +134,7 @@ class CampaignStatus(View, kw_only=True):
     why: Why
     outputs_deleted: int = 0  # of the committed, by their owner
     outdated: int = 0  # of the committed: an input has changed since, and nobody has accepted that
+    doubtful: int = 0  # of the committed: format 4 found that they or their inputs may be cut off
     unmatched_routes: list[str] = []  # patterns of routes that no delivered file has matched
     redone: int = 0  # tasks that were handed to a redo, whatever has become of them there
     redos: list[str] = []
@@ -186,7 +187,7 @@ class CampaignStatus(View, kw_only=True):
         whole = self.committed + self.superseded * bool(self.redoes) == self.tasks
         if self.reads:
             whole &= self.tasks > 0 and not (self.inputs_missing or self.state == "cancelled")
-        whole &= not (self.outputs_lost or self.undelivered or self.outdated)
+        whole &= not (self.outputs_lost or self.undelivered or self.outdated or self.doubtful)
         whole &= not self.unmatched_routes
         return "complete" if whole else "incomplete"
 

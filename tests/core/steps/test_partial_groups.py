@@ -52,10 +52,15 @@ def test_the_remainder_names_such_an_input_until_the_pattern_is_optional():
     total = site.catalog.campaign("total")
     for _ in "before", "after":
         assert asyncio.run(remainder(site.catalog, total)).nonzero()[0].tolist() == [0]
+        assert (site.status("total").inputs_missing, site.status("total").ending) == (
+            1,
+            "incomplete",
+        )
         site.restart()
         total = site.catalog.campaign("total")
     site.amend("total", optional_files=["a.root"])
     assert not asyncio.run(remainder(site.catalog, total)).any()
+    assert site.status("total").ending == "complete"
 
 
 @pytest.mark.parametrize("cancelled", ["reco", "round1"])

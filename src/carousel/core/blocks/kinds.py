@@ -60,6 +60,7 @@ OUT_OF_REACH = Kind("outputs", "{outputs:#output} cannot be read now. {awaited}"
 INPUTS_MISSING = Kind(
     "none", "{tasks:#task} before it ended with no output", ["carousel outputs {parent}"]
 )
+DROPPED_OUT = Kind("owner", "{cause}", ["carousel outputs {name} --remainder FILE"])
 PARENT_CANCELLED = Kind(
     "none", "{parent}, whose outputs it reads, was cancelled", INPUTS_MISSING.commands
 )

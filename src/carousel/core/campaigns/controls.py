@@ -206,7 +206,7 @@ class Controls:
             raise Conflict(f"{head.name} was submitted without --first, and needs no approval")
         if not head.on_trial:
             return _Change(f"{head.name} has been approved", [])
-        trials.check_approval(head, anyway=anyway)
+        trials.check_approval(self._catalog, head, anyway=anyway)
         records, retried = trials.approval(self._context, head)
         tasks = head.facts.counts[TaskState.DEFERRED]
         what = (

@@ -63,6 +63,8 @@ class Corrections:
             context.set_tasks(campaign.id, tasks, state, reason, cause)
         for step in self._steps_sharing(batch):
             cascade.void_attempts(context, step, np.arange(step.versions.count), reason)
+            if step.step and step.step.supplier and not batch.retired:
+                self._outdated.mark(step.step.supplier)  # which may have no copy just now
         retired = np.asarray(batch.ids)[: None if batch.retired else 0]
         reported = self._outdated.reported_among(retired, [it.campaign for it in readers])
         context.catalog.attach(blob, batch)
@@ -99,7 +101,7 @@ class Corrections:
     def _readers(self, batch: FileBatch) -> list[_Readers]:
         found, files = [], np.unique(_rewritten(batch)).astype(np.int32)
         for campaign, repeated, _ in self._context.catalog.reading(files):
-            tasks = np.unique(repeated)
+            tasks = repeated[np.diff(repeated, prepend=-1) > 0]  # they come in order
             state = campaign.state[tasks]
             unfinished = tasks[(state <= TaskState.DEFERRED) & bool(campaign.unfinished)]
             committed = int(np.count_nonzero(state == TaskState.COMMITTED))

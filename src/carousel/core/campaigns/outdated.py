@@ -1,23 +1,25 @@
 """Finds and reports the outputs that were made from a file whose content has since changed.
 
 A change is known from a correction of the inventory, or from a scan that finds another size or
-checksum. The catalog marks each root that has committed a task on such a file. Only marked roots
-and their steps are counted, so a site with no changed file pays nothing.
+checksum. The catalog marks each root that has committed a task on such a file, until its owner
+accepts that. Only the outputs of marked roots and their steps get the flaw OUTDATED, so a site with
+no changed file pays nothing.
 """
 
 from collections.abc import Iterable, Iterator
 from itertools import islice
-from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from carousel.common.units import count
 from carousel.core.catalog import records as r
+from carousel.core.catalog import standing
 from carousel.core.catalog.bulk import among
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.succession import chain_of
 from carousel.core.catalog.ties import head_of
 from carousel.core.context import Context
 from carousel.core.outputs.deletion import scope
@@ -29,7 +31,7 @@ Ids = NDArray[np.int32]
 Pairs = tuple[Ids, Ids]  # tasks, and a file for each
 
 MAX_ALARMED_ROOTS = 200  # the latest. Earlier roots get their alarms as these are dealt with
-RECOUNT_S = 10  # for a campaign that is still committing
+UNMARK_AFTER_S = 10
 
 
 def corrected_inputs(catalog: Catalog, campaign: Campaign) -> Pairs:
@@ -83,13 +85,6 @@ def outdated_through(catalog: Catalog, step: Campaign, keys: Ids, files: Ids) ->
     return _distinct(keys[valid], files[valid])
 
 
-def changed_keys(catalog: Catalog, campaign: Campaign) -> Ids:
-    """Return the outdated keys, without those whose files have only been retired."""
-    keys, files = outdated_by_key(catalog, campaign)
-    only_retired = np.setdiff1d(catalog.files.retired, r.unpack(catalog.site.differing))
-    return np.unique(keys[~np.isin(files, only_retired)])
-
-
 def _distinct(tasks: Ids, files: Ids) -> Pairs:
     tasks, files = np.divmod(np.unique(tasks.astype(np.int64) << 32 | files), 1 << 32)
     return tasks.astype(np.int32), files.astype(np.int32)
@@ -97,22 +92,17 @@ def _distinct(tasks: Ids, files: Ids) -> Pairs:
 
 def _tape_readers(campaign: Campaign) -> list[Campaign]:
     """Return the roots that read tape for this campaign: its head, and its steps' suppliers."""
-    if not (step := campaign.step):
-        return [campaign.root]
-    return [*_tape_readers(step.parent), *filter(None, [step.supplier])]
+    suppliers = (step.supplier for _, step in chain_of(campaign))
+    return [head_of(campaign), *filter(None, suppliers)]
 
 
-def _made_from(root: Campaign) -> Iterator[Campaign]:
-    """Yield the root and every step that follows from it. A supplier stands for its step."""
-    root = root.supplies or root
-    yield root
-    for step in root.readers:
-        yield from _made_from(step)
+def _marked_for(catalog: Catalog, campaign: Campaign) -> list[Campaign]:
+    return [it for it in _tape_readers(campaign) if it.id in catalog.site.outdated_roots]
 
 
 def accept(now: float, catalog: Catalog, campaign: Campaign) -> tuple[str, list[r.Record]]:
     """Return the words and the records by which an owner keeps a campaign's outdated outputs."""
-    marked = [it for it in _tape_readers(campaign) if it.id in catalog.site.outdated_roots]
+    marked = _marked_for(catalog, campaign)
     own = [root for root in marked if (root.supplies or root) is campaign.root]
     if marked and not own:
         name = (marked[0].supplies or marked[0]).name
@@ -126,22 +116,22 @@ def accept(now: float, catalog: Catalog, campaign: Campaign) -> tuple[str, list[
     return what, [r.OutdatedMarked(now, root.id, False) for root in own]
 
 
-def alarm(name: str, outputs: int) -> Alarm:
-    message = f"{count(outputs, 'output')} of {name} came from input files that have since changed"
-    return Alarm("outputs_outdated", name, message, (f"carousel inventory outdated {name}",))
-
-
-class _Count(NamedTuple):
-    outputs: int
-    version: object  # it differs whenever `outputs` may
-    at: float
+def alarm(catalog: Catalog, campaign: Campaign, outputs: int) -> Alarm:
+    """A step would make the same outputs again, so its cure is that of whoever read the tape."""
+    message = (
+        f"{count(outputs, 'output')} of {campaign.name} came from input files that have since "
+        "changed, and are neither delivered nor fetched"
+    )
+    names = [it.name for it in _marked_for(catalog, campaign)] if campaign.step else []
+    if names:
+        message += f". A redo of {' and '.join(names)} makes them again"
+    cures = tuple(f"carousel inventory outdated {name}" for name in names or [campaign.name])
+    return Alarm("outputs_outdated", campaign.name, message, cures)
 
 
 class OutdatedOutputs:
     def __init__(self, context: Context) -> None:
         self._context, self._catalog = context, context.catalog
-        self._counts: dict[int, _Count] = {}  # by campaign
-        self._scans = 0  # that have changed the set of differing files, in this term
 
     def note_scan(self, differing: Ids, matching: Ids) -> bool:
         """Record which known files a scan found changed, or not. Return True if that is news."""
@@ -177,57 +167,31 @@ class OutdatedOutputs:
                 is_due = not (campaign.step or campaign.root.id in site.outdated_roots)
                 if is_due and among(np.array(campaign.inputs(result.task)), differing).any():
                     self.mark(campaign)
-        elif isinstance(record, r.FilesScanned):
-            self._scans += 1
-            for number in site.outdated_roots if record.matching else ():
-                self._review_soon(number)
-        elif isinstance(record, r.TasksChanged) and record.state == TaskState.SUPERSEDED:
-            for root in _tape_readers(self._catalog.campaigns[record.campaign]):
-                self._review_soon(root.id)
-        elif isinstance(record, r.OutdatedMarked) and not record.marked:
-            for campaign in _made_from(self._catalog.campaigns[record.root]):
-                for member in campaign.family:
-                    self._counts.pop(member.id, None)
-
-    def count(self, campaign: Campaign) -> int:
-        """Return how many of the campaign's outputs are outdated, and have not been accepted.
-
-        While the campaign runs, the number may be `RECOUNT_S` old.
-        """
-        site, now = self._catalog.site, self._context.now
-        if not site.outdated_roots:
-            return 0
-        roots = _tape_readers(campaign)
-        if not any(root.id in site.outdated_roots for root in roots):
-            return 0
-        members = [campaign, *(member for root in roots for member in root.family)]
-        outputs = [it.facts.counts[TaskState.COMMITTED :] for it in members]
-        version = self._scans, site.corrected_floor, outputs
-        known = self._counts.get(campaign.id)
-        is_running = not all(it.ended for it in scope(campaign))
-        if not known or (
-            known.version != version and not (is_running and now < known.at + RECOUNT_S)
+        elif isinstance(record, r.ReviewEnded) or (
+            isinstance(record, r.TasksChanged) and record.state == TaskState.SUPERSEDED
         ):
-            keys = changed_keys(self._catalog, campaign)
-            known = self._counts[campaign.id] = _Count(len(keys), version, now)
-        return known.outputs
+            for root in _tape_readers(self._catalog.campaigns[record.campaign]):
+                self._unmark_soon(root.id)
 
     def alarms(self) -> Iterator[Alarm]:
         """Yield an alarm for each campaign with outdated outputs."""
         campaigns, marked = self._catalog.campaigns, self._catalog.site.outdated_roots
         roots = [campaigns[number] for number in islice(reversed(marked), MAX_ALARMED_ROOTS)]
-        for campaign in dict.fromkeys(it for root in roots for it in _made_from(root)):
-            if outputs := self.count(campaign):
-                yield alarm(campaign.name, outputs)
+        for root in dict.fromkeys(it.root for one in roots for it in standing.makers_first(one)):
+            outputs = sum(standing.count(member, r.Flaw.OUTDATED) for member in root.family)
+            if outputs and not root.supplies:
+                yield alarm(self._catalog, root, outputs)
 
-    def _review_soon(self, number: int) -> None:
+    def _unmark_soon(self, number: int) -> None:
         if number in self._catalog.site.outdated_roots:
-            self._context.timers.set(self._context.now + RECOUNT_S, self._review, number)
+            self._context.timers.set(self._context.now + UNMARK_AFTER_S, self._unmark, number)
 
-    def _review(self, number: int) -> None:
+    def _unmark(self, number: int) -> None:
         """Take the mark off a root once nothing that stems from it is outdated."""
-        catalog = self._catalog
-        if number in catalog.site.outdated_roots:
-            root = catalog.campaigns[number]
-            if not any(len(changed_keys(catalog, it)) for it in (root, *_made_from(root))):
-                self._context.record(r.OutdatedMarked(self._context.now, number, False))
+        catalog, root = self._catalog, self._catalog.campaigns[number]
+        if standing.under_review(catalog, root):
+            self._unmark_soon(number)
+        elif number in catalog.site.outdated_roots and not any(
+            standing.count(it, r.Flaw.OUTDATED) for it in standing.makers_first(root)
+        ):
+            self._context.record(r.OutdatedMarked(self._context.now, number, False))

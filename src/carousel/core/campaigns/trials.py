@@ -8,9 +8,10 @@ from numpy.typing import NDArray
 from carousel.common import units
 from carousel.core.campaigns.redo import Redos
 from carousel.core.catalog import records as r
-from carousel.core.catalog import trials
+from carousel.core.catalog import standing, trials
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
 from carousel.core.outputs.delivery.redirect import change_destination
 from carousel.core.recall.campaign_admission import has_claims
@@ -18,11 +19,13 @@ from carousel.errors import Conflict
 from carousel.protocol.commands import TRIAL_RERUN, DestinationChange, Redo
 
 
-def check_approval(head: Campaign, *, anyway: bool) -> None:
+def check_approval(catalog: Catalog, head: Campaign, *, anyway: bool) -> None:
     """Raise Conflict unless the production may be approved now."""
     for root in trials.production(head):
         if any(member.facts.half_redone for member in root.family):
             raise Conflict(f"the trial of {root.name} is about to run again: approve it after that")
+        if standing.under_review(catalog, root):
+            raise Conflict(f"the outputs of {root.name} are being reviewed: try again in a moment")
     if not anyway and (found := trials.shortcomings(head)):
         raise Conflict(
             f"{'; '.join(found)}. `carousel trial {head.name}` waits for the trial and shows its "

@@ -3,17 +3,13 @@
 from collections.abc import Iterable
 from typing import Any
 
-import numpy as np
-
-from carousel.core.catalog import doubts
-from carousel.core.catalog.campaign import Campaign, Step
-from carousel.core.catalog.records import Phase, TaskState
+from carousel.core.catalog import doubts, standing
+from carousel.core.catalog.campaign import Campaign, Flawed, Step
+from carousel.core.catalog.records import Flaw, Phase, TaskState
 from carousel.core.catalog.state import Catalog
-from carousel.core.catalog.steps import Ints
 from carousel.core.catalog.succession import (
-    DELIVERED,
+    dropped_out,
     forgotten_redo,
-    withdrawn,
 )
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignStatus
@@ -24,6 +20,7 @@ _SUMMED = (
     "committed", "ready", "running", "failures", "delivered", "outputs_lost", "outputs_degraded",
     "outputs_out_of_reach", "outputs_unspread", "outputs_deleted", "undelivered", "uncollected",
     "committed_input_bytes", "output_bytes", "buffer_bytes", "tasks_per_s", "collects_stopped",
+    "outdated", "doubtful",
 )  # fmt: skip
 
 
@@ -44,18 +41,12 @@ def own_figures(catalog: Catalog, campaign: Campaign, owed: int) -> dict[str, An
 
     Superseded and withdrawn outputs count nowhere. Its destination is `owed` so many outputs.
     """
-    facts, counts, void, root = (
-        campaign.facts,
-        campaign.facts.counts,
-        withdrawn(campaign),
-        campaign.root,
-    )
+    facts, counts, root = campaign.facts, campaign.facts.counts, campaign.root
+    void = facts.flaws.get(Flaw.WITHDRAWN, Flawed())
     output_bytes = facts.output_bytes - facts.superseded_output_bytes
-    input_bytes = facts.committed_input_bytes - facts.superseded_input_bytes
-    if len(void):
-        output_bytes -= _withdrawn_bytes(campaign, void, output_bytes)
-        input_bytes -= catalog.input_bytes_of(campaign, void)
-    delivered = _delivered(campaign, void)
+    output_bytes -= _withdrawn_bytes(campaign, void, output_bytes)
+    input_bytes = facts.committed_input_bytes - facts.superseded_input_bytes - void.input_bytes
+    delivered = _delivered(campaign)
     if root.facts.redo_forgotten or campaign.manifests_unread:
         owed, delivered = owed + (delivered if campaign.destination else 0), 0
     is_open = bool(facts.declared.patterns) and not campaign.ended
@@ -68,13 +59,15 @@ def own_figures(catalog: Catalog, campaign: Campaign, owed: int) -> dict[str, An
         "priority": facts.priority,
         "revision": campaign.revision,
         "tasks": campaign.tasks.count + never_let_in,
-        "committed": counts[TaskState.COMMITTED] - len(void),
+        "committed": counts[TaskState.COMMITTED] - void.outputs,
         "open": counts[TaskState.OPEN] + never_let_in,
         "held": counts[TaskState.HELD],
         "unreadable": counts[TaskState.UNREADABLE],
         "deferred": counts[TaskState.DEFERRED],
         "abandoned": counts[TaskState.ABANDONED],
-        "superseded": counts[TaskState.SUPERSEDED] + len(void),
+        "superseded": counts[TaskState.SUPERSEDED] + void.outputs,
+        "outdated": standing.count(campaign, Flaw.OUTDATED),
+        "doubtful": standing.count(campaign, Flaw.DOUBTFUL),
         "skipped": facts.declared.skipped,
         "failures": facts.failures,
         "delivered": delivered,
@@ -104,6 +97,7 @@ def add_parent(campaign: Campaign, step: Step, row: CampaignStatus, parent: Camp
     row.reads, row.forming = parent.name, campaign.facts.growing and not campaign.ended
     if is_final(step.parent) and not campaign.is_sample:
         missing = parent.tasks - parent.committed + parent.inputs_missing
+        missing += 0 if campaign.facts.growing else len(dropped_out(campaign))
         # A step that was cancelled has not formed all its tasks, or would not for a later output.
         row.inputs_missing = max(missing, int(bool(parent.reads) and parent.state == "cancelled"))
 
@@ -149,29 +143,28 @@ def unaccepted(root: Campaign) -> Alarm:
     return Alarm("restore_unaccepted", root.name, message, (f"carousel accept {root.name}",))
 
 
-def _withdrawn_bytes(campaign: Campaign, void: Ints, standing_bytes: int) -> int:
+def _withdrawn_bytes(campaign: Campaign, void: Flawed, standing_bytes: int) -> int:
     """Only the ledger has their sizes, unless it is a step. They go by the mean until counted."""
-    if campaign.step:
-        return int(campaign.step.output_bytes.values[void].sum())
+    if campaign.step or not void.outputs:
+        return void.output_bytes
     if (counted := campaign.facts.withdrawn_bytes) is not None:
         return counted
-    return standing_bytes * len(void) // campaign.facts.counts[TaskState.COMMITTED]
+    return standing_bytes * void.outputs // campaign.facts.counts[TaskState.COMMITTED]
 
 
-def _delivered(campaign: Campaign, void: Ints) -> int:
-    """How many of its outputs that stand have been delivered."""
-    facts, flags = campaign.facts, campaign.flags
+def _delivered(campaign: Campaign) -> int:
+    """How many of its outputs have been delivered, and are neither superseded nor withdrawn."""
+    facts = campaign.facts
     if not (facts.delivered and facts.counts[TaskState.COMMITTED]):
         return 0
-    delivered = (
-        campaign.delivered_and_valid if facts.counts[TaskState.SUPERSEDED] else facts.delivered
-    )
-    return delivered - int(np.count_nonzero(flags[void] & DELIVERED))
+    is_redone = facts.counts[TaskState.SUPERSEDED] or Flaw.WITHDRAWN in facts.flaws
+    return campaign.delivered_and_valid if is_redone else facts.delivered
 
 
 def is_final(root: Campaign) -> bool:
     """Whether it will make no other outputs unless its owner acts. Deliveries do not count."""
-    if any(not it.ended or it.facts.half_redone or doubts.alarm(it) for it in root.family):
-        return False
-    follows = root.step and root.facts.phase != Phase.CANCELLED and not root.is_sample
-    return is_final(root.step.parent) if root.step and follows else True
+    while not any(not it.ended or it.facts.half_redone or doubts.alarm(it) for it in root.family):
+        if not root.step or root.facts.phase == Phase.CANCELLED or root.is_sample:
+            return True
+        root = root.step.parent
+    return False

@@ -14,6 +14,7 @@ from carousel.core.catalog.records import (
     CampaignHeld,
     Declared,
     Failure,
+    Flaw,
     InputsResized,
     Phase,
     RemovalDecided,
@@ -59,6 +60,15 @@ class Hold(msgspec.Struct):
 
     successors: dict[int, bytes] = {}  # sorted tasks, by campaign
     removal: RemovalDecided | None = None  # with only the paths whose removal is unanswered
+
+
+class Flawed(msgspec.Struct):
+    """A campaign's committed outputs that have one `Flaw`."""
+
+    bits: bytes = b""  # one for each task
+    outputs: int = 0
+    input_bytes: int = 0  # these two only for WITHDRAWN, and the second only of a step
+    output_bytes: int = 0
 
 
 class Facts(msgspec.Struct, weakref=True):
@@ -139,6 +149,7 @@ class Facts(msgspec.Struct, weakref=True):
     on_trial: bool = False  # of a head with `first` tasks, until it is approved or cancelled
     # Rows below this replace no output that was delivered: they were added in a trial, if at all.
     replacing_from: int = 0
+    flaws: dict[int, Flawed] = {}  # by `Flaw`, for those that some output has
     restored: bool = False  # of a root: from a restore that lost entries, until OutputsAccepted
 
 
@@ -244,6 +255,10 @@ class Campaign:
         """How many outputs are both. It takes a pass, and so is kept until the next `touch`."""
         if self._delivered_and_valid is None:
             valid = self.state == int(TaskState.COMMITTED)
+            if withdrawn := self.facts.flaws.get(Flaw.WITHDRAWN):
+                valid &= (
+                    np.unpackbits(np.frombuffer(withdrawn.bits, np.uint8), count=len(valid)) == 0
+                )
             both = (self.flags & int(TaskFlag.DELIVERED)) * valid
             self._delivered_and_valid = int(np.count_nonzero(both))
         return self._delivered_and_valid
@@ -393,16 +408,17 @@ class Campaign:
             and attempt >= self.facts.floor
         )
 
-    def made_by(self, revision: int) -> NDArray[np.bool_]:
+    def made_by(self, revision: int, tasks: Ints | slice = slice(None)) -> NDArray[np.bool_]:
         """Which tasks have a valid output of this revision. Its attempts are those numbered from
         its own floor up to the next revision's.
         """
+        attempts = self.attempt[tasks]
         if revision not in self.revisions:
-            return np.zeros(self.tasks.count, np.bool_)
+            return np.zeros(len(attempts), np.bool_)
         floors = [0, *self.facts.revision_floors, np.iinfo(np.int64).max]
         place = self.revisions.index(revision)
-        ran = (floors[place] <= self.attempt) & (self.attempt < floors[place + 1])
-        return np.asarray(ran & (self.state == TaskState.COMMITTED))
+        ran = (floors[place] <= attempts) & (attempts < floors[place + 1])
+        return np.asarray(ran & (self.state[tasks] == TaskState.COMMITTED))
 
     def held(self) -> NDArray[np.int32]:
         """Return the sorted tasks whose outputs the nodes keep for a `collect`."""

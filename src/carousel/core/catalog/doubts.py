@@ -8,31 +8,35 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.common.units import count
+from carousel.core.catalog import bulk
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.protocol import excuses
 from carousel.protocol.alarms import Alarm
 
 
-def _unexcused(campaign: Campaign) -> tuple[NDArray[np.int32], dict[str, int]]:
-    """Return the tasks, whatever has become of their outputs, and what they may have had."""
-    tasks, failures = np.zeros(0, np.int32), dict[str, int]()
+def among(campaign: Campaign, rows: NDArray[np.int32]) -> NDArray[np.bool_]:
+    """Tell which of these tasks may have had a failure that their owner has not excused."""
+    found = np.zeros(len(rows), np.bool_)
     for packed, counts in campaign.facts.doubts:
-        if left := excuses.without(counts, campaign.spec.may_fail):
-            tasks, failures = np.union1d(tasks, r.unpack(packed)), failures | left
-    return tasks, failures
+        if excuses.without(counts, campaign.spec.may_fail):
+            found |= bulk.among(rows, r.unpack(packed))
+    return found
+
+
+def unexcused(campaign: Campaign) -> dict[str, int]:
+    each = (excuses.without(counts, campaign.spec.may_fail) for _, counts in campaign.facts.doubts)
+    return {name: times for left in each for name, times in left.items()}
 
 
 def alarm(campaign: Campaign) -> Alarm | None:
     """Return the campaign's alarm, if such an output still stands."""
-    if not campaign.facts.doubts:
-        return None
-    tasks, failures = _unexcused(campaign)
-    if not (outputs := np.count_nonzero(campaign.state[tasks] == r.TaskState.COMMITTED)):
+    flawed, failures = campaign.facts.flaws.get(r.Flaw.DOUBTFUL), unexcused(campaign)
+    if not (flawed and failures):
         return None
     name = campaign.name
     message = (
-        f"{count(int(outputs), 'output')} of {name} may be cut off: they committed while "
+        f"{count(flawed.outputs, 'output')} of {name} may be cut off: they committed while "
         f"{excuses.listed(failures)} counted as usual, and a later task did not have that. "
         "Redo them, or excuse the failure if it is harmless"
     )
@@ -43,7 +47,10 @@ def alarm(campaign: Campaign) -> Alarm | None:
 
 def task_names(root: Campaign) -> list[str]:
     """Return what `redo --doubtful` takes. A redo leaves it as it is, so that may be repeated."""
-    keys = [root.versions.keys(member, _unexcused(member)[0]) for member in root.family]
+    rows = (
+        np.flatnonzero(among(it, np.arange(it.tasks.count, dtype=np.int32))) for it in root.family
+    )
+    keys = [root.versions.keys(*pair) for pair in zip(root.family, rows, strict=True)]
     distinct = np.unique(np.concatenate(keys))
     if root.step:
         return list(map(str, distinct.tolist()))

@@ -58,6 +58,8 @@ class SiteFacts(msgspec.Struct):
     trips: dict[int, suspicion.BreakerTrip] = msgspec.field(default={}, name="spells")
     differing: bytes = b""  # rising ids of files that a scan found changed, or that were retired so
     outdated_roots: dict[int, None] = {}  # see OutdatedMarked; the latest last
+    under_review: dict[int, int] = {}  # roots, each with how often a cause has changed meanwhile
+    has_flaws_stored: bool = False  # only a checkpoint from before format 5 has not
     earlier_loss_floor: int | None = None  # if the latest restore lost nothing: `loss_floor`
     cap: r.CapSet | None = None  # the latest, which overrules cluster.toml
     pools: list[str] = []  # beside those of cluster.toml
@@ -95,6 +97,12 @@ class SiteFacts(msgspec.Struct):
         self.outdated_roots.pop(record.root, None)
         if record.marked:
             self.outdated_roots[record.root] = None
+
+    def begin_review(self, root: int) -> None:
+        self.under_review[root] = self.under_review.get(root, 0) + 1
+
+    def end_review(self, record: r.ReviewEnded) -> None:
+        del self.under_review[record.campaign]
 
     def owe_follow_up(self, record: r.FollowUpOwed) -> None:
         others = [name for name in self.follow_ups_owed if name != record.supplier]

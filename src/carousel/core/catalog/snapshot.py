@@ -12,7 +12,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from carousel.core.catalog import columns, mentions, records
+from carousel.core.catalog import columns, mentions, records, standing
 from carousel.core.catalog.bulk import Bulk, EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign, Facts
 from carousel.core.catalog.cold_store import Medium
@@ -222,6 +222,8 @@ def restore_in_turn(
         if campaign.facts.counts[SUPERSEDED] and not campaign.facts.superseded_input_bytes:
             inputs = campaign.tasks.inputs_of(np.flatnonzero(campaign.state == SUPERSEDED))
             campaign.facts.superseded_input_bytes = catalog.files.bytes_of(inputs)
+    if not site.has_flaws_stored:
+        standing.review_all(catalog)
     while catalog.site.notes:
         catalog.apply(records.Noted(0, *catalog.site.notes.popitem()))
     return catalog

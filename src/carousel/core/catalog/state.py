@@ -19,6 +19,7 @@ from carousel.core.catalog import (
     node_changes,
     notes,
     outputs,
+    standing,
     trials,
 )
 from carousel.core.catalog import records as r
@@ -31,10 +32,11 @@ from carousel.core.catalog.campaign import (
     Facts,
     FailureGroup,
     Step,
+    bits_at,
 )
 from carousel.core.catalog.changes import Changes
 from carousel.core.catalog.cold_store import Medium
-from carousel.core.catalog.files import PART_ROWS, Files, count_into
+from carousel.core.catalog.files import PART_ROWS, Files, count_into, parts_of
 from carousel.core.catalog.groups import GroupRecord
 from carousel.core.catalog.hooks import HookRecord
 from carousel.core.catalog.node import Node
@@ -57,7 +59,7 @@ Unclaimed = Sequence[int] | NDArray[np.int32]
 class Catalog:
     def __init__(self, medium: Callable[[], Medium] = Medium) -> None:
         """`medium` makes what a cold store for ended campaigns lies in."""
-        self.site = SiteFacts()
+        self.site = SiteFacts(has_flaws_stored=True)
         self.files = Files()
         self.campaigns: list[Campaign] = []  # there may be millions: pass over `unsealed()`
         self.sealing = Sealing(medium, self.owner_of)
@@ -108,6 +110,8 @@ class Catalog:
             r.SupersededCounted: self._superseded_counted,
             r.FollowUpOwed: lambda it: self.site.owe_follow_up(it),
             r.WithdrawnCounted: self._withdrawn_counted,
+            r.OutputsReviewed: lambda record: standing.note_review(self, record),
+            r.ReviewEnded: lambda record: self.site.end_review(record),
             r.OutputsMoved: lambda it: outputs.move(self.campaigns[it.campaign], it),
             r.InputsResized: lambda record: self.campaigns[record.campaign].resize(record),
             r.OutputsGone: lambda it: outputs.mark_gone(self.campaigns[it.campaign], it),
@@ -149,6 +153,8 @@ class Catalog:
         unclaimed = self._appliers[type(record)](record)
         for number, tasks in recounted:
             self.sealing.recount(self.campaigns[number], tasks, 1)
+        if isinstance(record, standing.CAUSES):
+            standing.review_causes(self, record)
         self.note_changed(touched)
         return () if unclaimed is None else unclaimed
 
@@ -326,6 +332,8 @@ class Catalog:
             facts.input_bytes += int(more_bytes.sum())
             facts.committed_input_bytes += int(more_bytes[state >= COMMITTED].sum())
             facts.superseded_input_bytes += int(more_bytes[state > COMMITTED].sum())
+            if withdrawn := facts.flaws.get(r.Flaw.WITHDRAWN):
+                withdrawn.input_bytes += int(more_bytes[bits_at(withdrawn.bits, tasks)].sum())
         self.site.inventory.append(record)
 
     def _task_list(self, blob: str) -> TaskBatch:
@@ -503,6 +511,8 @@ class Catalog:
         )
         if state == TaskState.SUPERSEDED:
             outputs.supersede(campaign, record, self.input_bytes_of)
+            for part in parts_of(tasks) if campaign.facts.flaws else ():
+                standing.store(self, campaign, part, np.zeros(len(part), np.uint8))
             return None
         before = campaign.state[tasks]
         allowed = (
@@ -554,6 +564,7 @@ class Catalog:
         for number, results in by_campaign.items():
             campaign = self.campaigns[number]
             self._commit(campaign, results, unclaimed)
+            standing.note_commits(self, campaign, results)
             if not campaign.facts.counts[0] and campaign.ended:
                 campaign.facts.finished_at = record.at
         has_folders = len(unclaimed) > MAX_INPUTS_PER_TASK * len(record.results)

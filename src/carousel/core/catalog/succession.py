@@ -12,7 +12,8 @@ from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import Campaign, Step
 from carousel.core.catalog.claims import unreadable
-from carousel.core.catalog.records import Phase, TaskFlag, TaskState
+from carousel.core.catalog.records import Flaw, Phase, TaskFlag, TaskState
+from carousel.core.catalog.standing import flaws, stands
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE, Ints, any_in_runs
 from carousel.protocol.delivery import REPLACES
@@ -85,6 +86,7 @@ def through(
         done &= further
     else:
         rows = step.row.values[tasks]
+        done &= stands(catalog, campaign, rows)
         done &= counts(campaign, rows) if counts else ~unreadable(catalog, campaign, rows)
         used = done
     complete = not campaign.facts.growing and campaign.facts.phase != Phase.CANCELLED
@@ -120,22 +122,6 @@ def last_outputs(step: Step, keys: Ints | slice = slice(None)) -> Ints:
     return np.asarray(step.previous.values[step.row.values[keys]])
 
 
-def withdrawn(member: Campaign) -> Ints:
-    """The rows whose outputs a redo has yet to supersede, though their revision is withdrawn, or
-    that of an output that they stem from.
-    """
-    found = [np.flatnonzero(member.made_by(revision)) for revision in member.facts.half_redone]
-    if step := member.step:
-        for maker in step.parent.family:
-            if len(rows := withdrawn(maker)):
-                readers = step.readers_of(step.parent.versions.keys(maker, rows))[1]
-                found.append(step.row.values[readers])
-    if not found:
-        return np.zeros(0, np.int32)
-    rows = np.unique(np.concatenate(found))
-    return np.asarray(rows[member.state[rows] == TaskState.COMMITTED])
-
-
 def forgotten_redo(campaign: Campaign) -> Campaign | None:
     """Its root, or one whose outputs it stems from, if a restore has forgotten a redo of that.
     Nobody then knows which of its outputs stand, so they neither count as good nor as superseded.
@@ -151,18 +137,19 @@ def unvouched(campaign: Campaign) -> bool:
     return campaign.manifests_unread or campaign.held_by_restore is not None
 
 
-def states(member: Campaign) -> NDArray[np.uint8]:
-    """A copy of its tasks' states, in which those outputs are SUPERSEDED already."""
+def states(member: Campaign, void: Flaw = Flaw.WITHDRAWN) -> NDArray[np.uint8]:
+    """A copy of its tasks' states, in which outputs with these flaws are SUPERSEDED already."""
     state = member.state.copy()
-    state[withdrawn(member)] = TaskState.SUPERSEDED
+    if member.facts.flaws:
+        state[flaws(member, slice(None)) & np.uint8(void) > 0] = TaskState.SUPERSEDED
     return state
 
 
 def unreplaced(catalog: Catalog, root: Campaign) -> dict[int, Flags]:
-    """By campaign and row: the last output of each task that has only superseded ones."""
+    """By campaign and row: the last output of each task that has none that stands."""
     found, seen = {}, np.zeros(root.versions.count, np.bool_)
     for member in reversed(root.family):
-        rows = np.flatnonzero((state := states(member)) >= TaskState.COMMITTED)
+        rows = np.flatnonzero((state := states(member, ~Flaw(0))) >= TaskState.COMMITTED)
         if step := member.step:
             latest = step.row.values
             latest = np.where(state[latest] >= TaskState.COMMITTED, latest, last_outputs(step))

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.common.units import count
-from carousel.core.catalog import history
+from carousel.core.catalog import history, standing
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import PAGE_SHIFT, Campaign
 from carousel.core.catalog.records import Phase, TaskFlag, TaskState
@@ -106,4 +106,8 @@ def shortcomings(head: Campaign) -> list[str]:
             found.append(f"{root.name} has {count(left, 'task')} of the trial with no output")
         elif TaskState.COMMITTED not in states and not _ends_a_reduction(root):
             found.append(f"{root.name} has committed no task")
+        for flaw in r.Flaw:
+            if outputs := sum(standing.count(member, flaw) for member in root.family):
+                kind = f"{flaw.name} output".lower()
+                found.append(f"{root.name} has {count(outputs, kind)}: see `carousel status`")
     return found

@@ -151,8 +151,8 @@ def _outcome(
         message += f"; {unread:,} that a step has yet to read are kept"
     if last:
         message += (
-            f"; {last:,} superseded with no successor are kept: `--fetch DIR --unreplaced` saves "
-            "them, and `--delete --superseded` removes them"
+            f"; {last:,} superseded with no successor are kept, or outdated or doubtful: `--fetch "
+            "DIR --unreplaced` saves them, and `--delete` without `--fetch` removes them"
         )
     return Outcome(
         changed=bool(total),

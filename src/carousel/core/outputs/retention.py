@@ -10,9 +10,10 @@ import numpy as np
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.claims import claimed
 from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.standing import stands
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints
-from carousel.core.catalog.succession import unreplaced, unvouched, withdrawn
+from carousel.core.catalog.succession import unreplaced, unvouched
 from carousel.core.outputs.delivery.owed import Mask, flagged
 
 
@@ -36,7 +37,7 @@ def against_command(
     superseded = (member.state[rows] != TaskState.COMMITTED) & ~flagged(
         member, rows, TaskFlag.DROPPED
     )
-    if keep_unreplaced and (superseded.any() or len(withdrawn(member))):
+    if keep_unreplaced and (superseded.any() or member.facts.flaws):
         last = unreplaced(catalog, member.root)[member.id][rows]
     return _retained(member, rows, flagged(member, rows, TaskFlag.DELIVERED), last, None)
 
@@ -60,7 +61,8 @@ def may_go_unasked(
         last &= unreplaced(catalog, member)[member.id][rows]
     elif last.any():  # the same, but with no pass over a campaign that may be large
         versions = member.root.versions
-        last &= versions.states(versions.keys(member, rows)) != TaskState.COMMITTED
+        for successor, at, its in versions.locate(versions.keys(member, rows)):
+            last[at] &= ~stands(catalog, successor, its)
     kept = valid & has_lost_its_destination(member, rows)
     return np.asarray(_retained(member, rows, delivered, last, passed).free & ~kept)
 

@@ -79,6 +79,14 @@ class TaskFlag(IntFlag):
     FOLLOWS = 32768  # it is not open by the Cause PARENT, and comes back by itself
 
 
+class Flaw(IntFlag):
+    """Why a committed output does not stand: see catalog/standing.py. Stored."""
+
+    WITHDRAWN = 1  # with its revision, by a redo that has yet to supersede it
+    OUTDATED = 2  # an input has changed since, and its owner has not accepted that
+    DOUBTFUL = 4  # format 4 found that it may be cut off
+
+
 def pack(ids: ArrayLike) -> bytes:
     """Task or node ids, as records carry them."""
     return np.asarray(ids, "<i4").tobytes()

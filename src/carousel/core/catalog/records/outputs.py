@@ -18,6 +18,18 @@ class WithdrawnCounted(Record):
     output_bytes: int
 
 
+class OutputsReviewed(Record):
+    campaign: int
+    first: int
+    flaws: bytes  # the `Flaw`s of each task from the first on, in a byte
+
+
+class ReviewEnded(Record):
+    """The stored flaws of this root, and of all that follows from it, are up to date."""
+
+    campaign: int
+
+
 class OutputsMoved(Record):
     campaign: int
     tasks: bytes  # no repeats
@@ -197,6 +209,8 @@ class DeleteEnded(Record):
 AnyOutputsRecord = (
     SupersededCounted
     | WithdrawnCounted
+    | OutputsReviewed
+    | ReviewEnded
     | OutputsMoved
     | OutputsGone
     | OutputsFlagged

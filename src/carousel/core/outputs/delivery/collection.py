@@ -8,6 +8,7 @@ from carousel.common.units import count
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.standing import stands
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.succession import (
@@ -146,8 +147,7 @@ def succeeded(catalog: Catalog, member: Campaign, rows: Tasks, counts: Counts) -
     versions, found = member.root.versions, np.zeros(len(rows), np.bool_)
     keys = versions.keys(member, rows)
     for successor, at, its in versions.locate(keys):
-        stands = successor.state[its] == TaskState.COMMITTED
-        found[at] = stands & counts(successor, its)
+        found[at] = stands(catalog, successor, its) & counts(successor, its)
     if (step := member.step) and step.dissolved:
         lasts = step.previous.values[step.row.values[keys]]
         gone = step.is_dissolved.values[keys] & (lasts != NONE)

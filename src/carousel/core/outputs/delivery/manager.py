@@ -52,6 +52,7 @@ OWN_PATHS = "{campaign}/{task}/{output_id}/{file}"
 REVIEW_EVERY_S = 1.0  # all backlogs are weighed so often, since other outputs come and go
 
 _Part = DeliveryQueue | RetractionWorker | DeliveryVerifier | ManifestWriter | Reading
+_HOLDS = r.OutputsAccepted | r.ManifestsRead | r.RedoForgotten | r.Approved | r.ReviewEnded
 
 
 class DeliveryReport(NamedTuple):
@@ -184,7 +185,10 @@ class Deliveries:
             self._reopen(new.step.parent if new.step else new.root)
         elif isinstance(record, r.DestinationChanged | r.FolderReplaced):
             self._open(campaigns[record.campaign])
-        elif isinstance(record, r.OutputsAccepted | r.ManifestsRead | r.RedoForgotten | r.Approved):
+        elif isinstance(record, r.OutputsReviewed):
+            if record.campaign in delivery_queues:
+                delivery_queues[record.campaign].flaws_changed()
+        elif isinstance(record, _HOLDS):
             for member in with_all_made_from(campaigns[record.campaign]):
                 if member.id in delivery_queues:
                     delivery_queues[member.id].review_hold()
@@ -356,7 +360,8 @@ class Deliveries:
             return f"{outputs} will go to {url} after `carousel approve {campaign.root.name}`", True
         gone, refused_and_gone = delivery_queue.without_a_copy(Need.MISSING)
         stranded, refused_and_stranded = delivery_queue.without_a_copy(Need.STRANDED)
-        if not (sendable := delivery_queue.owed - gone + (gone and delivery_queue.unsought())):
+        due = delivery_queue.owed - delivery_queue.flawed
+        if not (sendable := due - gone + (gone and delivery_queue.unsought())):
             untold = self._retractors[campaign.id].left()
             left = f"{count(untold, 'output')} still to list as superseded at {url}, or to collect"
             if not untold and (unseen := self.holds.unseen(campaign)):

@@ -2,6 +2,7 @@
 
 Only a window of the outputs that are owed is in hand. New commits enter it as they come. Whatever
 found no place in it, or was refused, is found again by a sweep over the campaign's columns.
+An output with a flaw is owed, and is neither sent nor listed until it stands.
 """
 
 from collections.abc import Callable, Sequence
@@ -14,6 +15,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import TaskFlag
+from carousel.core.catalog.standing import flaws, under_review
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.succession import unvouched
 from carousel.core.context import Context
@@ -23,7 +25,7 @@ from carousel.core.outputs.delivery.archiving import Archiving
 from carousel.core.outputs.delivery.listings import record_listed
 from carousel.core.outputs.delivery.manifest_writer import ManifestWriter, Posting
 from carousel.core.outputs.delivery.order_runner import Listeners
-from carousel.core.outputs.delivery.owed import SETTLED, flagged, owed
+from carousel.core.outputs.delivery.owed import SETTLED, Mask, Rows, flagged, owed
 from carousel.core.outputs.delivery.predecessors import Predecessors
 from carousel.core.outputs.delivery.redirect import deliver_again
 from carousel.core.outputs.delivery.senders import LOOKUP_FILES, Senders
@@ -65,7 +67,7 @@ class DeliveryQueue:
         self._refusals = np.zeros(0, np.bool_)
         self._lost: set[int] = set()  # tasks whose output is only to be looked for there
         self._not_there: set[int] = set()  # those that have been, in vain
-        self._counts: list[int] | None = None  # owed and refused; None until counted again
+        self._counts: list[int] | None = None  # owed, refused and flawed; None until counted again
         self._cursor: int | None = None  # the next task of the sweep that is under way
         self._sweep_at: float | None = None
         self._vain_sweeps = 0
@@ -85,20 +87,34 @@ class DeliveryQueue:
         """Of those owed: something was in their way when they were last tried."""
         return self._counted()[1]
 
+    @property
+    def flawed(self) -> int:
+        """Of those owed: they do not stand. None of them counts as refused."""
+        return self._counted()[2]
+
+    @property
+    def _is_withheld(self) -> bool:
+        return self._withheld or under_review(self._context.catalog, self.campaign)
+
     def without_a_copy(self, *gone: Need) -> tuple[int, int]:
         """Count these outputs as owed and as refused. `ReplicaManager` has their alarm."""
         campaign = self.campaign
         found = (self._needs.needy(campaign, page, *gone) for page in pages(campaign))
-        due = [tasks[owed(campaign, tasks)] for tasks in found if len(tasks)]
+        due = [tasks[self._due(tasks)] for tasks in found if len(tasks)]
         return sum(map(len, due)), sum(int(self._refused[tasks].sum()) for tasks in due)
 
     def unsought(self) -> int:
         return sum(len(self._to_seek(page)) for page in pages(self.campaign))
 
     def committed(self, result: Result, at: float) -> None:
+        is_flawed = self._is_flawed(result.task)
         if self._counts:
             self._counts[0] += 1
-        if len(self._in_hand) + len(self._arrived) >= WINDOW_OUTPUTS or self._withheld:
+            self._counts[2] += is_flawed
+        if is_flawed:
+            self.mark_dirty()  # it takes room all the same
+            return
+        if len(self._in_hand) + len(self._arrived) >= WINDOW_OUTPUTS or self._is_withheld:
             self.sweep_in(0)
             return
         self._in_hand.add(result.task)
@@ -125,8 +141,11 @@ class DeliveryQueue:
             self._counts = None
             self.sweep_soon()
 
+    def flaws_changed(self) -> None:
+        self._counts = None
+
     def review_hold(self) -> None:
-        """The hold of a restore, or of a trial, may have begun or ended."""
+        """The hold of a restore, a trial or a review may have begun or ended."""
         self._withheld, self._sweep_at = unvouched(self.campaign) or self.campaign.on_trial, None
         self.sweep_in(0)
 
@@ -161,7 +180,7 @@ class DeliveryQueue:
         self.senders.close()
 
     def advance(self) -> None:
-        if self._closed or self._withheld:
+        if self._closed or self._is_withheld:
             return
         self._sweep()
         self.senders.weigh()
@@ -278,7 +297,7 @@ class DeliveryQueue:
             return False
         if entry.event == "superseded":
             return self._predecessors.is_untold(entry)
-        return self._is_owed(entry.task_id)
+        return self._is_owed(entry.task_id) and not self._is_withheld
 
     def _listed(self, outages: int, tasks: list[int], entries: list[Entry]) -> None:
         entries = [it for it in entries if it.event == "delivered" and outages == self._outages]
@@ -319,20 +338,33 @@ class DeliveryQueue:
 
     def _counted(self) -> list[int]:
         if self._counts is None:
-            self._counts = [0, 0]
+            self._counts = [0, 0, 0]
             for page in pages(self.campaign):
                 due = owed(self.campaign, page)
                 self._counts[0] += int(np.count_nonzero(due))
-                self._counts[1] += int(np.count_nonzero(due & self._refused[page]))
+                is_flawed = flaws(self.campaign, page) > 0
+                self._counts[1] += int(np.count_nonzero(due & self._refused[page] & ~is_flawed))
+                self._counts[2] += int(np.count_nonzero(due & is_flawed))
         return self._counts
 
     def _no_longer_owed(self, tasks: Tasks) -> None:
-        if counts := self._counts:
-            self._counts = [counts[0] - len(tasks), counts[1] - int(self._refused[tasks].sum())]
+        if counts := self._counts:  # a superseded output no longer shows the flaws that it had
+            refused = counts[1] - int(self._refused[tasks].sum())
+            may_be_flawed = counts[2] and not self._due(tasks).all()
+            self._counts = None if may_be_flawed else [counts[0] - len(tasks), refused, counts[2]]
+
+    def _due(self, rows: Rows) -> Mask:
+        """Tell which of these outputs are owed, and have no flaw."""
+        return np.asarray(owed(self.campaign, rows) & (flaws(self.campaign, rows) == 0))
 
     def _is_owed(self, task: int) -> bool:
+        """The same as `_due`, for one."""
         campaign = self.campaign
-        return campaign.state_at[task] == COMMITTED and not int(campaign.flags[task]) & SETTLED
+        is_settled = int(campaign.flags[task]) & SETTLED
+        return campaign.state_at[task] == COMMITTED and not (is_settled or self._is_flawed(task))
+
+    def _is_flawed(self, task: int) -> bool:
+        return bool(self.campaign.facts.flaws and flaws(self.campaign, slice(task, task + 1))[0])
 
     def _to_seek(self, page: slice) -> Tasks:
         """Find the owed outputs with no copy that may be at the destination all the same: since
@@ -341,7 +373,7 @@ class DeliveryQueue:
         campaign, tasks = self.campaign, self._needs.needy(self.campaign, page, Need.MISSING)
         once = flagged(campaign, tasks, TaskFlag.LISTED | TaskFlag.ONCE_DELIVERED)
         tasks = tasks[self._restored(tasks) | once | bool(self.destination.tape_urls)]
-        tasks = tasks[owed(campaign, tasks) & ~flagged(campaign, tasks, TaskFlag.DOOMED)]
+        tasks = tasks[self._due(tasks) & ~flagged(campaign, tasks, TaskFlag.DOOMED)]
         return tasks[~np.isin(tasks, list(self._not_there))] if len(tasks) else tasks
 
     def _restored(self, tasks: Tasks) -> NDArray[np.bool_]:
@@ -354,7 +386,7 @@ class DeliveryQueue:
             if self._sweep_at is None or context.now < self._sweep_at:
                 return
             self._sweep_at = None
-            if not self.owed:
+            if self.owed == self.flawed:
                 return
             self._cursor = 0
             self._vain_sweeps += bool(self.refused)
@@ -383,7 +415,7 @@ class DeliveryQueue:
         if listed.any():
             self._record(lost[listed & restored])  # a manifest has said so since the backup
             self._settle(lost[listed & ~restored], TaskFlag.DELIVERED)  # not read back: no drop
-        found = np.flatnonzero(owed(campaign, page)) + page.start
+        found = np.flatnonzero(self._due(page)) + page.start
         doomed = flagged(campaign, found, TaskFlag.DOOMED)  # a late removal could take them
         for task in found[doomed & ~self._refused[found]].tolist():
             self._refuse(task, COLLECTED)
