@@ -187,7 +187,7 @@ def test_a_step_is_planned_from_its_parents_outputs_or_beside_its_parents_file(c
 def test_a_steps_remainder_is_what_has_not_got_through_it(carousel):
     parent(carousel, "head")
     step(carousel, "neck", "head", files="*.txt", files_per_task=5)
-    fussy = ["sh", "-c", '! grep b0 "$1" && cat "$1"', "sh", "{input}", ">", "merged"]
+    fussy = ["sh", "-c", '! grep -q b0 "$1" && cat "$1"', "sh", "{input}", ">", "merged"]
     step(carousel, "tail", "neck", fussy, keys={"retries": 0})
     carousel("wait", "tail", status=3)
     assert "0 tasks left" in carousel("outputs", "neck", "--remainder", "none.csv")

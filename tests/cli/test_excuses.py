@@ -37,7 +37,7 @@ def test_after_one_amend_only_the_cut_input_is_held(tmp_path, entry):
         carousel("inventory", "add", "cluster/raw.csv")
         carousel("submit", file, "--wait", status=Exit.HELD)
         assert not carousel.json("status", "reco")["committed"]
-        told = re.search(rf"carousel (amend \S+ \S+ \S+,{entry})\n", carousel("story", "reco", "1"))
+        told = re.search(rf"carousel (amend \S+ \S+ {entry})\n", carousel("story", "reco", "1"))
         carousel(*told[1].split())
         carousel("wait", "reco", status=Exit.HELD)
         status = carousel.json("status", "reco")

@@ -18,7 +18,7 @@ def test_outputs_in_doubt_stay_so_until_they_are_redone(tmp_path):
             assert f"4 outputs of {name} may be cut off" in told
             carousel("redo", name, "--name", fix := f"{name}-fix", "--doubtful", "--yes")
             carousel("wait", fix, status=Exit.HELD)
-            line = re.search(r"--may-fail (\S+,which:1x1)", carousel("failures", fix))[1]
+            line = re.search(r"--may-fail (\S*which:1x1)", carousel("failures", fix))[1]
             carousel("amend", name, "--may-fail", line)
             carousel("wait", name)
             assert carousel.json("status", fix)["tasks"] == 4

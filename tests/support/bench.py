@@ -9,11 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from carousel.protocol.commands import MAY_FAIL
 from carousel.worker.command import CommandRunner
 from carousel.worker.job import Job
 from carousel.worker.outcomes import NoResult
-from tests.support.payloads import MemoryStorage, alive, attempt, payload
+from tests.support.payloads import MAY_FAIL, MemoryStorage, alive, attempt, payload
 from tests.support.sites import until
 
 # Says who it is, and waits to be signalled or let go.

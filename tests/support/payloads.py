@@ -7,11 +7,12 @@ from collections import Counter
 from pathlib import Path
 
 from carousel.errors import NotFound
-from carousel.protocol.commands import MAY_FAIL
 from carousel.protocol.worker import Attempt, Input, OutputFile, Payload, Receipt, Resources
 from carousel.transfer.client import Stored
 from carousel.transfer.node_health import NodeHealthMonitor
 from carousel.transfer.wire import Reply
+
+MAY_FAIL = "grep:1", "diff:1", "cmp:1"  # which many scripts of the tests need
 
 
 def payload(*command: str, campaign: int = 0, **fields) -> Payload:

@@ -12,7 +12,6 @@ from pathlib import Path
 
 import pytest
 
-from carousel.protocol.commands import MAY_FAIL
 from carousel.protocol.shell import SCRIPT
 
 HERE = Path(__file__).parent
@@ -72,7 +71,7 @@ async def all_commit(bench, env, name, entries):
     script = (HERE / "everyday" / f"{name}.sh").read_text()
     for run in range(len(ROWS)):
         inputs = [bench.storage.stage(events(run), f"/raw/run{run:03}.csv.gz")]
-        fields = {"inputs": inputs, "env": env, "may_fail": [*MAY_FAIL, *entries]}
+        fields = {"inputs": inputs, "env": env, "may_fail": entries}
         if await bench.lacks(SCRIPT, script, **fields):
             return False
     return True

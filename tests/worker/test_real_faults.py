@@ -8,9 +8,10 @@ import msgspec
 import pytest
 
 from carousel.protocol import excuses
-from carousel.protocol.commands import MAY_FAIL, Excuses
+from carousel.protocol.commands import CampaignSpec, Excuses
 from carousel.protocol.shell import SCRIPT
 from tests.support.bench import line_to_add
+from tests.support.payloads import MAY_FAIL
 
 pytestmark = pytest.mark.usefixtures("no_notice")
 
@@ -72,6 +73,24 @@ async def test_a_failure_that_is_excused_once_is_not_excused_twice(bench, line):
 )
 async def test_a_script_with_no_failed_process_needs_no_line(bench, lines):
     assert await bench.run(SCRIPT, f"{lines}; echo", ">", "x")
+
+
+@pytest.mark.parametrize(
+    ("lines", "lacking"),
+    [
+        ('echo "$(grep absent {input} | cut -c1)"', ["grep:1"]),
+        ("grep -ecount -- {input} || grep -- -q {input} || :", ["grep:1x2"]),
+        ("cmp {input} /dev/null && :; diff {input} /dev/null && :", ["cmp:1x1", "diff:1x1"]),
+        ("grep -q a absent || :", ["grep:2x1"]),
+        ("{ grep -q absent {input}; echo rest; } | cat", ["bash:1"]),
+        ("if grep -iq absent {input}; then :; fi; cat {input} | grep -c absent | cat", []),
+        ("n=$(grep --count absent {input}; exit) || :", []),
+        ("cmp -s {input} /dev/null || diff -rq {input} /dev/null || :", []),
+    ],
+)
+async def test_by_default_only_an_answer_that_was_asked_for_is_no_failure(bench, lines, lacking):
+    may_fail = CampaignSpec(name="a", command=["a"]).may_fail
+    assert await bench.lacks(SCRIPT, f"{lines}; echo", ">", "x", may_fail=may_fail) == lacking
 
 
 async def test_an_untraced_script_is_judged_by_its_own_status(bench):

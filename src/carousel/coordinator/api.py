@@ -539,7 +539,9 @@ async def _members(leading: LeaderContext, request: web.Request) -> object:
 async def _submit(leading: LeaderContext, request: web.Request) -> object:
     body = await _body(request, Submission | list[Submission])
     levels.require_usable(body, leading.catalog.site.level)
-    bounds.check_submissions(given := body if isinstance(body, list) else [body], leading.catalog)
+    given = body if isinstance(body, list) else [body]
+    given = [bounds.as_first_given(each, leading.catalog) for each in given]
+    bounds.check_submissions(given, leading.catalog)
     if given[0].sample:
         spec = access.within_priority(request, leading.catalog, given[0].spec)
         given = [msgspec.structs.replace(given[0], spec=spec)]

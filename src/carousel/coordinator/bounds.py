@@ -81,6 +81,16 @@ def _check_patterns(written: Iterable[str]) -> None:
         raise BadInput(cause)
 
 
+def as_first_given(submission: Submission, catalog: Catalog) -> Submission:
+    """Return it with format 4's default of `may_fail`, if it may repeat a submission with that."""
+    spec = submission.spec
+    if not spec.may_fail and spec.name in catalog.campaign_ids:
+        stored = catalog.campaign(spec.name).facts.declared.spec.may_fail
+        if stored == ["grep:1", "diff:1", "cmp:1"]:
+            return replace(submission, spec=replace(spec, may_fail=stored))
+    return submission
+
+
 def _was_accepted(spec: c.CampaignSpec, catalog: Catalog) -> bool:
     known = spec.name in catalog.campaign_ids
     return known and catalog.campaign(spec.name).facts.declared.spec == spec

@@ -9,7 +9,7 @@ from msgspec import Meta
 MAX_INPUTS_PER_TASK = 1_000
 EXTERNAL = "{external}"  # the whole command of a campaign with `external = true`
 DOWNLOAD = "{get}"  # likewise, of one that `carousel get` has submitted
-MAY_FAIL = ("grep:1", "diff:1", "cmp:1")  # their status 1 is an answer
+
 
 Name = Annotated[str, Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}\Z")]
 Count = Annotated[int, Meta(ge=0, le=2**62)]
@@ -153,7 +153,7 @@ class CampaignSpec(Strict, frozen=True, kw_only=True):
     allow_empty_output: bool = False
     keep_logs: bool = False  # of tasks that succeed, each as a file of its output
     trace_processes: bool = True  # off for a command that is a tracer itself
-    may_fail: Excuses = msgspec.field(default_factory=lambda: list(MAY_FAIL))
+    may_fail: Excuses = []
     pools: list[str] = []  # none: every pool
     priority: Priority = 0
     retries: Retries = 3

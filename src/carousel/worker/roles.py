@@ -20,7 +20,7 @@ from signal import SIGCHLD, SIGINT, SIGQUIT
 
 from carousel.worker import proc, shell_memory
 from carousel.worker.shell_memory import LAST_JOB, Breakpoint
-from carousel.worker.verdict import End, Role
+from carousel.worker.verdict import QUESTIONS, End, Role
 
 USERS_DESCRIPTORS = 9  # scripts name those up to this one
 APPTAINERS = ("apptainer", "starter", "starter-suid")  # the programs that lead into a container
@@ -45,6 +45,7 @@ class Process:
         self.reader: Process | None = None  # the next stage, which helps to find this one
         self._role: Role = "child"
         self._end: End | None = None
+        self._asks = False  # its program only answers a question
         self._is_shell: bool = bool(parent and parent._is_shell)
         self._last_child: Process | None = None
         self._whole_pipes: set[str] = set()  # those of which it was born with both ends
@@ -89,6 +90,8 @@ class Process:
         self.breakpoint = None
         is_first = not self.program and not self.parent  # the runner hands on no whole pipe
         self.program = proc.program_of(self.pid)
+        question = QUESTIONS.get(self.program)
+        self._asks = bool(question and any(map(question.fullmatch, _options(self.pid))))
         self.is_apptainer = (is_first or self.is_apptainer) and self.program in APPTAINERS
         self._is_shell = bool(proc.SHELL.fullmatch(self.program))
         if self._is_shell and not is_first:  # Make hands a whole pipe to all that it starts
@@ -131,7 +134,10 @@ class Process:
             self.becomes("job")
         last = self._last_child._end if self._may_become_job and self._last_child else None
         if last and last.status == end.status:
-            end = end._replace(passed_on_from=last.passed_on_from or last.name)
+            source = last.passed_on_from or last.name
+            end = end._replace(passed_on_from=source, is_answer=last.is_answer)
+        elif self._asks and end.status == 1:
+            end = end._replace(is_answer=True)
         self._end = end
         self._report(end := end._replace(role=self._role), self)
         return end
@@ -176,6 +182,10 @@ class Process:
         if not (failed._doubted_id and self._last_job_at):
             return False
         return shell_memory.read_int(self.pid, self._last_job_at) == failed._doubted_id
+
+
+def _options(pid: int) -> list[bytes]:
+    return proc.read(pid, "cmdline").partition(b"\0--\0")[0].split(b"\0")[1:]
 
 
 def _is_deaf(status: proc.Status) -> bool:

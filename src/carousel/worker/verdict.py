@@ -5,6 +5,7 @@ This file imports only the standard library, as the supervisor does.
 """
 
 import math
+import re
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping
 from signal import SIGFPE, SIGILL, SIGPIPE, SIGSEGV
@@ -25,6 +26,12 @@ FILTERS = (
     "cat", "tac", "head", "tail", "sort", "uniq", "cut", "tr", "grep", "od", "yes", "seq",
     "ls", "gzip", "zcat", "bzip2", "bzcat", "xz", "xzcat", "zstd", "zstdcat",
 )  # fmt: skip
+# With such an option, a program's status 1 is the answer that was asked for, and nothing is lost.
+QUESTIONS = {
+    "grep": re.compile(rb"-[^-efmdABCD]*[qc].*|--quiet|--silent|--count"),
+    "cmp": re.compile(rb"-s|--quiet|--silent"),
+    "diff": re.compile(rb"-[a-wy]*q.*|--brief"),
+}
 # Java catches these in its normal work, and aborts at one that it does not expect.
 JAVAS_FAULTS = {("java", -number) for number in (SIGSEGV, SIGFPE, SIGILL)}
 
@@ -39,6 +46,7 @@ class End(NamedTuple):
     piped_to: str = ""  # the next stage's program, which only helps its owner to find it
     is_caught: bool = False  # the signal went to a handler
     passed_on_from: str = ""  # for a subshell: its last child, if that had the same status
+    is_answer: bool = False  # of one of the `QUESTIONS`, perhaps passed on
 
     @property
     def entry(self) -> Entry:
@@ -104,6 +112,8 @@ def _is_harmless(end: End, named: Container[Entry]) -> bool:
     """A subshell that passes on the status of a `named` child is judged as that child."""
     if end.stopped_by == "another" or (end.is_handled and _source(end) in named):
         return True
+    if end.is_answer:
+        return end.is_handled or not end.passed_on_from
     if end.is_caught:
         return end.entry in JAVAS_FAULTS
     return end.status == -SIGPIPE and end.name in FILTERS

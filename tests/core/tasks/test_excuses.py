@@ -4,11 +4,10 @@ import pytest
 
 from carousel.core.catalog.records import TaskState
 from carousel.core.tasks.blame import BREAKER_TASKS, QUICK_PROBES
-from carousel.protocol.commands import MAY_FAIL
 from tests.support.failing_pilots import broken
 from tests.support.productions import Works
 
-LINE = [*MAY_FAIL, "which:1x2"]
+LINE = ["rm:1", "which:1x2"]
 
 
 def stopped(tasks, **spec):
