@@ -231,6 +231,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [xrootd-client](xrootd-client.md) | One client of XRootD's protocol, so that no program of XRootD gets a token |
 | [idle-channels](idle-channels.md) | Idle pilots, and a storage node's descriptors |
 | [cut-outputs](cut-outputs.md) | A failed process is harmless only if every task has it |
+| [owners-excuses](owners-excuses.md) | Only an owner excuses a failed process |
 | [skipped-commands](skipped-commands.md) | A breakpoint shows that Bash has skipped a command |
 | [unopened-inputs](unopened-inputs.md) | An input that was never opened does not fail its task |
 | [collect-holds-successors](collect-holds-successors.md) | `collect` holds the successors, and its decision is final |

@@ -1,5 +1,7 @@
 # A failed process is harmless only if every task has it
 
+The learned list of this entry has been deleted: now [only an owner excuses a failed process](owners-excuses.md).
+
 **Problem.** A script or a program can drop a failed process's status, and the task then commits a cut output. 0.5.0 caught stages and jobs, and left the rest to the script.
 It had 24 known cases that committed: `zcat cut > x && cksum x`, `echo "$(zcat cut)"`, `main || exit`, a dropped `Popen`, tcsh, a sourced `set +e`, a caught crash, and stages before `| head`.
 These are not only users' mistakes. Real `EIO`, `ENOMEM`, `ENOSPC` and `EMFILE` under eight forms of script committed a cut output in 24 of 32 runs.

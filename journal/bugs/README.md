@@ -1194,6 +1194,12 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [map-misses-changes](map-misses-changes.md) | `map` missed changes to a sent module |
 | [mention-of-inputs-passes-for-reading](mention-of-inputs-passes-for-reading.md) | A mention of the other inputs passed for reading them |
 | [usual-list-learns-from-cut-inputs](usual-list-learns-from-cut-inputs.md) | The usual list was learned from cut inputs |
+| [learned-list-learns-faults](learned-list-learns-faults.md) | The learned list of failures let cut outputs commit, and held sound ones |
+| [grep-that-matters-is-excused](grep-that-matters-is-excused.md) | The default `may_fail` excused a `grep` or a `cmp` whose failure mattered |
+| [sed-before-head-cuts-its-file](sed-before-head-cuts-its-file.md) | `sed 'w FILE' \| head` committed a cut file |
+| [named-input-is-not-read](named-input-is-not-read.md) | A task named two inputs, read one, and committed |
+| [lost-write-to-kept-file-commits](lost-write-to-kept-file-commits.md) | A lost write to a file that stayed on another disk committed a wrong result |
+| [numbered-input-is-another-file](numbered-input-is-another-file.md) | A numbered input stood for another kind of file in some tasks |
 | [stage-outlives-its-entry](stage-outlives-its-entry.md) | The site's disk: a stage took effect after its file had left the list |
 | [second-testers-of-trials-and-keep-for](second-testers-of-trials-and-keep-for.md) | What new testers found in trials, Rucio, `map` and `keep_for` |
 | [restore-steps-delete-kept-outputs](restore-steps-delete-kept-outputs.md) | The manual's steps after a restore deleted kept outputs |
