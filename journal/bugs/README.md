@@ -1140,6 +1140,12 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [late-removal-takes-last-version](late-removal-takes-last-version.md) | A removal that landed late took a task's last version |
 | [in-place-archives-a-link](in-place-archives-a-link.md) | With `in_place`, `tar` committed a link in place of its input |
 | [search-of-a-long-chain-never-ends](search-of-a-long-chain-never-ends.md) | A redo under a long reduction hung every leader |
+| [planning-with-shared-file-costs-the-lead](planning-with-shared-file-costs-the-lead.md) | Twenty million tasks with a shared file deposed each leader |
+| [many-readers-of-a-dataset-stop-all-commits](many-readers-of-a-dataset-stop-all-commits.md) | Requests for one dataset stopped all commits |
+| [members-with-shared-file-depose-every-leader](members-with-shared-file-depose-every-leader.md) | Millions of members with a shared file deposed each leader |
+| [wide-tasks-stop-all-commits](wide-tasks-stop-all-commits.md) | Tasks of a thousand members stopped all commits |
+| [broken-hosts-stop-all-commits](broken-hosts-stop-all-commits.md) | Thousands of broken hosts stopped all commits |
+| [long-chain-of-steps-deposes-every-leader](long-chain-of-steps-deposes-every-leader.md) | A chain of 600 steps deposed each leader |
 | [collect-takes-result-with-no-successor](collect-takes-result-with-no-successor.md) | `collect` removed a step's last results, after a redo had renamed the parent's file |
 | [part-of-a-group-passes-for-the-total](part-of-a-group-passes-for-the-total.md) | The sum of a part of a group was delivered as the total |
 | [collect-trusts-the-nodes-copies](collect-trusts-the-nodes-copies.md) | `collect` removed a file whose successor was damaged at the destination |

@@ -576,7 +576,7 @@ class Blame:
         host.bars[queue.id], host.barred[queue.id] = runs, (until := context.now + runs * run_s)
         context.timers.set(context.now + PATIENCE_RUNS * run_s, self._unbar, queue, host, until)
         queue.hosts -= 1
-        self.workforce.recount()
+        self.workforce.recount_soon()
         uncharged, by_host = self._uncharged.get(queue.id, {}), self._believed.get(queue.id)
         for task in by_host.pop(host.name, ()) if by_host else ():
             failures = uncharged.get(task, ())
@@ -596,7 +596,7 @@ class Blame:
             context.timers.set(again_at, self._unbar, queue, host, until)
         else:
             del host.barred[queue.id]
-            self.workforce.recount()
+            self.workforce.recount_soon()
 
     def _is_served(self, queue: TaskQueue) -> bool:
         """Thousands of bars may ask in one step, and the search may pass all their hosts."""

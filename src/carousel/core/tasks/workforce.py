@@ -286,14 +286,15 @@ class Workforce:
     def review(self, worker: Worker) -> None:
         drained = worker.host.name in self._context.catalog.site.drained_hosts
         worker.usable = worker.presence.state is UP and not (worker.leaving or drained)
-        self._recount_soon()
+        self.recount_soon()
         self.file(worker)
 
     def recount(self) -> None:
         """Have the slots counted again in this step."""
         self.changed = True
 
-    def _recount_soon(self) -> None:
+    def recount_soon(self) -> None:
+        """Do so now, or in a crowd of workers when the next pass over them is due."""
         if self._recount_due:
             return
         if (due_at := self._counted_at + self.look_s) <= self._context.now:
@@ -434,7 +435,7 @@ class Workforce:
         del worker.host.workers[worker]
         if not worker.host.workers and not worker.host.failing_from:
             del self.hosts[worker.host.name]
-        self._recount_soon()
+        self.recount_soon()
 
     def run_again(self, run: Run, *avoid: str, first: bool = True) -> None:
         if run.task not in run.queue.runs:
