@@ -3,6 +3,7 @@
 import asyncio
 import time
 from pathlib import Path
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
@@ -29,6 +30,26 @@ async def test_a_stall_during_a_trial_is_not_blamed_on_the_disk(tmp_path: Path, 
     if slow == "loop":
         asyncio.get_running_loop().call_later(fitness.WRITE_GAP_S, time.sleep, 2)
     assert await judge._is_slow() == (slow == "disk")
+
+
+async def test_echoes_that_wait_behind_a_long_turn_are_not_blamed_on_the_network(
+    tmp_path: Path, monkeypatch
+):
+    used_s, sleep = [0.0], asyncio.sleep
+
+    async def slow_echoes() -> bool:
+        used_s[0] += 0.5
+        for _ in range(100):
+            await sleep(0)
+        return True
+
+    judge = fitness.Fitness("c1", Peers(make_site(tmp_path / "cluster")), tmp_path)
+    monkeypatch.setattr(fitness, "time", SimpleNamespace(thread_time=lambda: used_s[0]))
+    monkeypatch.setattr(fitness, "WRITE_GAP_S", 0)
+    monkeypatch.setattr(fitness, "is_busy", AsyncMock(return_value=False))
+    monkeypatch.setattr(judge, "_disk_is_slow", AsyncMock(return_value=False))
+    monkeypatch.setattr(judge, "_network_is_slow", slow_echoes)
+    assert not await judge._is_slow()
 
 
 @pytest.mark.parametrize("third", ["dead", "cut off from this one"])

@@ -125,6 +125,36 @@ def readers_of_a_dataset(scale, count):
     site.wait(30)
 
 
+def files_of_a_sick_crowd(scale, count):
+    """One request can run. The others, of many owners, have no workers."""
+    site = works(tidy(count, count), (300,), {"grid": (1, 2), "none": (1, 1)})
+    site.set_pool("none", up=False)
+    site.command(c.Limit(drives=0))
+    for number in range(70):
+        site.submit_as(f"p{number % 7}", f"r{number}", each(range(count)), pools=["none"])
+    site.head("a", each(range(count)))
+    scale.reset()
+    site.command(c.Limit(lift=True))
+    site.wait(300)
+
+
+def files_of_a_lost_node(scale, count):
+    site = works(tidy(count, count), (9 * count,) * 3)
+    site.head("a", [[file, 0] for file in range(1, count)], seconds=10**6)
+    site.until(lambda: len(site.reads) == count)
+    scale.reset()
+    site.nodes.storage["s1"].kill(site.now)
+    site.wait(700)
+
+
+def pools(scale, count):
+    site = works(tidy(40), (99 * count,), {f"p{number}": (1, 1) for number in range(count)})
+    for number in range(count):
+        site.head(f"r{number}", each(range(3)), pools=[f"p{number}"], seconds=100)
+    site.wait(150)
+    scale.status(site)
+
+
 def broken_hosts(scale, count):
     site = works(tidy(1), (30,), {"grid": (count + 4, 2)})
     site.head("a", [[0]] * (40 * count), seconds=[50 + task % 19 for task in range(40 * count)])
@@ -155,8 +185,10 @@ def tokens(scale, count):
         (parameters, 1_000, 0),
         (inputs_of_a_task, 20, 0),
         (files_of_a_crowd, 8, 0),
+        (files_of_a_lost_node, 100, 0),
         (tokens, 50, 0),
         (readers_of_a_dataset, 70, CALLS_PER_REQUEST),
+        (pools, 30, CALLS_PER_REQUEST),
         (broken_hosts, 25, CALLS_PER_HOST),
     ],
 )
@@ -165,6 +197,7 @@ def test_the_longest_turn_does_not_double_as_a_scene_grows_fourfold(
 ):
     monkeypatch.setattr(roster, "INPUTS_PER_STEP", 1_024)
     monkeypatch.setattr(books, "MANY_READERS", 64)
+    monkeypatch.setattr(books, "MAX_OWED_AGAIN", 64)
     scale, weights = Scale(), []
     scale.watch_the_core(monkeypatch)
     for size in (count, count, 4 * count):  # the first also imports modules

@@ -37,6 +37,7 @@ RIVAL_TIMEOUT_S = 5
 PAUSE_S = 1  # after a trial that has found nothing
 BUSY_LOOP_S = 0.01  # if a turn of the loop takes longer, the process is busy, and not its network
 TURNS = 5
+LONG_TURN_S = 0.1  # of CPU. An echo waits behind several turns, so one such voids a trial
 
 
 class Fitness:
@@ -95,6 +96,9 @@ class Fitness:
         return None
 
     async def _is_slow(self) -> bool:
+        return await first(_not_beside_long_turns(), self._seems_slow())
+
+    async def _seems_slow(self) -> bool:
         found = await asyncio.gather(self._network_is_slow(), self._disk_is_slow())
         return any(found) and not await is_busy()
 
@@ -153,6 +157,17 @@ async def _stalled() -> bool:
         await asyncio.sleep(WRITE_GAP_S)
         if fair_clock.now() - began > STALL_S:
             return True
+
+
+async def _not_beside_long_turns() -> bool:
+    """Return False once the loop has worked long without a break. `is_busy` may look between two
+    such turns, and the next leader would have the same work.
+    """
+    while True:
+        began = time.thread_time()
+        await asyncio.sleep(WRITE_GAP_S / 2)
+        if time.thread_time() - began > LONG_TURN_S:
+            return False
 
 
 async def is_busy() -> bool:

@@ -50,6 +50,9 @@ class Census:
         self._of_kind: defaultdict[_Kind, list[Worker]] = defaultdict(list)
         for worker in workers:
             self._of_kind[worker.pool.name, worker.resources].append(worker)
+        self._in_pool: defaultdict[str, list[_Kind]] = defaultdict(list)
+        for kind in self._of_kind:
+            self._in_pool[kind[0]].append(kind)
         self._barred: defaultdict[int, set[Host]] = defaultdict(set)  # by campaign
         for host in hosts:
             for campaign in host.barred:
@@ -61,8 +64,9 @@ class Census:
         if (wish := (queue.pools, queue.needs)) not in self._kinds:
             self._kinds[wish] = tuple(
                 kind
-                for kind, alike in self._of_kind.items()
-                if kind[0] in queue.pools and alike[0].has(queue.needs)
+                for pool in sorted(queue.pools)
+                for kind in self._in_pool.get(pool, ())
+                if self._of_kind[kind][0].has(queue.needs)
             )
         kinds, barred = key = self._kinds[wish], frozenset(self._barred.get(queue.id, ()))
         if key not in self._tables:

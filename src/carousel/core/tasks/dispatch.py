@@ -19,7 +19,7 @@ from carousel.core.tasks.attempts import DEADLINE_MARGIN, NOT_STARTED, Pool, Run
 from carousel.core.tasks.gate import Gate
 from carousel.core.tasks.nearness import Nearness
 from carousel.core.tasks.overflow import Entry
-from carousel.core.tasks.queues import TaskQueues
+from carousel.core.tasks.queues import TaskQueues, by_pool
 from carousel.core.tasks.reservations import is_void
 from carousel.core.tasks.retries import may_owe_pauses, pauses_anew
 from carousel.core.tasks.runtimes import OVERDUE_FACTOR, RunTimes
@@ -70,6 +70,7 @@ class Dispatcher:
         self._nearness, self._sharers = Nearness(buffer), Sharers(context, self.gate)
         self._allowance = context.allowance
         self._last_pool: Pool | None = None  # the one that spent the last step's allowance
+        self._waiting_in: dict[str, list[TaskQueue]] | None = None  # by pool, for one pass
         self._workers_seen = 0  # `workers_joined`, at the last step
         self._crowds: defaultdict[str, Crowd] = defaultdict(Crowd)
 
@@ -85,7 +86,7 @@ class Dispatcher:
         self._allowance.begin_phase()
         kept = self._serve_reservations(ahead_of_others=True)
         # A task must not go to wait on a busy worker of one pool while another has a free slot.
-        pools = self._pools_in_turn()
+        pools, self._waiting_in = self._pools_in_turn(), None
         for may_wait in (False, True) if len(pools) > 1 else (True,):
             for pool in pools if waiting else ():
                 if not (pool.idle or pool.passed or (may_wait and pool.spare)):
@@ -192,8 +193,12 @@ class Dispatcher:
         return plain
 
     def _startable(self, pool: Pool) -> list[TaskQueue]:
-        waiting = self._queues.waiting.values()
-        return [queue for queue in waiting if self._may_start(pool, queue)]
+        return [queue for queue in self._waiting_for(pool) if self._may_start(pool, queue)]
+
+    def _waiting_for(self, pool: Pool) -> list[TaskQueue]:
+        if self._waiting_in is None:
+            self._waiting_in = by_pool(self._queues.waiting.values())
+        return self._waiting_in[pool.name]
 
     def _may_start(self, pool: Pool, queue: TaskQueue) -> bool:
         is_waiting = pool.name in queue.pools and queue.id in self._queues.waiting
@@ -277,26 +282,30 @@ class Dispatcher:
         self._workforce.reservations.end_the_void()
         for queue in self._queues.waiting.values():
             queue.retry_anywhere()
+        self._waiting_in = None
         for pool in self._workforce.pools.values():
             self._workforce.recall_passed(pool)
             self._make_way(pool)
+        movable: dict[str, list[Run]] | None = None
         for pool in self._workforce.pools.values():
             free = sum([worker.slots - worker.load for worker in pool.idle])
             if not free or any(
                 worker.suits(queue, self._context.now) and worker.has(queue.needs, worker.taken)
-                for queue in filter(partial(self._may_start, pool), self._queues.waiting.values())
+                for queue in filter(partial(self._may_start, pool), self._waiting_for(pool))
                 for worker in pool.idle
             ):
                 continue
-            waiting = [
-                run
-                for other in self._workforce.pools.values()
-                for worker in other.workers.values()
-                if worker.load > worker.slots
-                for run in worker.runs.values()
-                if _is_movable(run) and pool.name in run.queue.pools
-            ]
-            self._workforce.cancel(waiting[:free], only_waiting=True)
+            movable = self._movable() if movable is None else movable
+            self._workforce.cancel(movable.get(pool.name, [])[:free], only_waiting=True)
+
+    def _movable(self) -> dict[str, list[Run]]:
+        """Return the attempts that wait on busy workers, by the pools that could run them."""
+        found = defaultdict[str, list[Run]](list)
+        workers = (it for pool in self._workforce.pools.values() for it in pool.workers.values())
+        for run in (run for it in workers if it.load > it.slots for run in it.runs.values()):
+            for name in run.queue.pools if _is_movable(run) else ():
+                found[name].append(run)
+        return found
 
     def _make_way(self, pool: Pool) -> None:
         """Take back the attempts that would get the next slots ahead of a group that has none."""
@@ -304,7 +313,7 @@ class Dispatcher:
         holding = {party for party, its in pool.holdings.items() if its.attempts}
         lacking = {
             queue.parties[0]: queue
-            for queue in self._queues.waiting.values()
+            for queue in self._waiting_for(pool)
             if queue.parties[0] not in holding and queue.slots and not queue.failing
             if self._may_start(pool, queue)
         }

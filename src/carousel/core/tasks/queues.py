@@ -1,7 +1,7 @@
 """Brings tasks into their campaigns' queues as their inputs are staged, and takes them out."""
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterable, Iterator
 from itertools import repeat
 from typing import NamedTuple
@@ -607,6 +607,15 @@ class TaskQueues:
                 return self.input_bytes(queue, task)
         queue.missing[task] = left
         return None
+
+
+def by_pool(queues: Iterable[TaskQueue]) -> defaultdict[str, list[TaskQueue]]:
+    """Each download has a pool of its own, so no pool may pass over all campaigns."""
+    found = defaultdict[str, list[TaskQueue]](list)
+    for queue in queues:
+        for name in queue.pools:
+            found[name].append(queue)
+    return found
 
 
 def _may_read(campaign: Campaign) -> bool:

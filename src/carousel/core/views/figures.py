@@ -29,6 +29,7 @@ from carousel.core.plan.demand import Flags, Ints, sums
 from carousel.core.plan.parts import parts
 from carousel.core.recall.libraries import Library
 from carousel.core.tasks.attempts import NOT_STARTED, Pool, TaskQueue
+from carousel.core.tasks.queues import by_pool
 from carousel.core.views.groups import GroupFigures
 from carousel.core.views.peers import tape_services
 from carousel.core.views.wanted import WantedSlots
@@ -114,6 +115,7 @@ class Figures:
         context, files = self._context, self._catalog.files
         count, left = self._count, self._bytes_left()
         wanted = self._wanted.by_pool(count.by_campaign, count.staged_by_campaign)
+        live, pools = by_pool(self._of.queues.live.values()), self._of.workforce.pools
         return s.Status(
             at=context.now,
             epoch=context.epoch,
@@ -124,7 +126,7 @@ class Figures:
             campaigns=campaigns,
             buffer=self._buffer(count),
             tape=self._tape(look, left),
-            pools=[self._pool(pool, wanted) for pool in self._of.workforce.pools.values()],
+            pools=[self._pool(pool, wanted, live[name]) for name, pool in pools.items()],
             storage=[self._node(node) for node in context.nodes],
             groups=self._groups.rows(count.by_campaign),
             settling=self._settling(),
@@ -464,9 +466,9 @@ class Figures:
             held_cartridges={names[cartridge]: reason for cartridge, reason in closed.items()},
         )
 
-    def _pool(self, pool: Pool, wanted: dict[str, int]) -> s.PoolStatus:
+    def _pool(self, pool: Pool, wanted: dict[str, int], live: list[TaskQueue]) -> s.PoolStatus:
         hosts = {worker.host for worker in pool.workers.values()}
-        slots, busy, starved = _slots(pool), _busy(pool), self._starved(pool)
+        slots, busy, starved = _slots(pool), _busy(pool), self._starved(pool, live)
         return s.PoolStatus(
             name=pool.name,
             workers=sum(worker.peer is not None for worker in pool.workers.values()),
@@ -479,15 +481,16 @@ class Figures:
             drained=sorted(h.name for h in hosts if h.name in self._catalog.site.drained_hosts),
         )
 
-    def _starved(self, pool: Pool) -> int:
+    def _starved(self, pool: Pool, live: list[TaskQueue]) -> int:
+        """`live` has the campaigns that may use the pool."""
+
         def is_hungry(queue: TaskQueue) -> bool:
-            if pool.name not in queue.pools or queue.stalled:
+            if queue.stalled:
                 return False
             return queue.open_tasks > len(queue.runs) and not queue.ready_tasks()
 
         free = [it for it in pool.workers.values() if it.usable and it.load < it.slots]
-        live = self._of.queues.live.values() if free else ()
-        hungry = list(islice(filter(is_hungry, live), MAX_HUNGRY))
+        hungry = list(islice(filter(is_hungry, live if free else ()), MAX_HUNGRY))
         return sum(
             worker.slots - worker.load
             for worker in free

@@ -1,7 +1,7 @@
 """Counts the slots that each pool could use, for whoever submits pilots."""
 
 import math
-from collections import Counter
+from collections import Counter, defaultdict
 from functools import cache, partial
 
 from carousel.core.blocks.look import Observed
@@ -40,7 +40,11 @@ class WantedSlots:
             self._waiting[queue.pools, queue.needs] += self._waiting_tasks(queue, coming_bytes)
         del self._due[-CAMPAIGNS_PER_CALL:]
         if not self._due:
-            self._slots = {name: _wanted(pool, self._waiting) for name, pool in pools.items()}
+            waiting = defaultdict[str, Counter[Resources]](Counter)
+            for (names, needs), count in self._waiting.items():
+                for name in names:
+                    waiting[name][needs] += count
+            self._slots = {name: _wanted(pool, waiting[name]) for name, pool in pools.items()}
         return self._slots
 
     def _counted(self, claimed: dict[int, int]) -> dict[int, TaskQueue]:
@@ -92,11 +96,11 @@ def _returns_with_a_worker(queue: TaskQueue) -> bool:
     return facts.phase == Phase.ASIDE
 
 
-def _wanted(pool: Pool, waiting: Counter[tuple[frozenset[str], Resources]]) -> int:
+def _wanted(pool: Pool, waiting: Counter[Resources]) -> int:
     workers = [worker for worker in pool.workers.values() if worker.peer is not None]
     kinds = {(worker.slots, worker.resources): worker for worker in workers}
     width = cache(partial(_slots_per_task, list(kinds.values())))
-    more = sum([n * width(needs) for (pools, needs), n in waiting.items() if pool.name in pools])
+    more = sum([n * width(needs) for needs, n in waiting.items()])
     # The free slots of a worker that is draining or cut off must not pass for room.
     taken = [max(_slots_taken(it), it.slots * bool(more and not it.usable)) for it in workers]
     return math.ceil(round(more + sum(taken), 6))
