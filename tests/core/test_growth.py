@@ -22,6 +22,7 @@ from carousel.protocol import commands as c
 from carousel.protocol.arity import Arity
 from carousel.protocol.members import FIELD as MEMBERS
 from carousel.protocol.worker import Assign
+from tests.support.expected_failures import known
 from tests.support.failing_pilots import fail_at_once
 from tests.support.productions import Works
 from tests.support.scheduler import each, task_table, tidy
@@ -281,3 +282,16 @@ def test_a_chain_has_a_limit_whether_its_steps_come_singly_or_together(monkeypat
     assert "s4 would make a chain of more than 3 steps" in str(steps(2, 3, 4))
     assert len(site.catalog.campaigns) == 2 and steps(2, 3).changed
     assert isinstance(steps(4), BadInput)
+
+
+@known("each row of a chain that was stored before the limit looks at all the steps above it")
+def test_the_status_of_a_long_stored_chain_goes_by_its_length(monkeypatch):
+    monkeypatch.setattr(intake, "MAX_STEPS", 1_000)
+    site, scale, calls = Works(2), Scale(), []
+    site.head("s0", seconds=10**6)
+    for number in range(1, 161):
+        site.step(f"s{number}", f"s{number - 1}", {"group_by": "input"})
+        if number in (40, 160):
+            scale.status(site, range(number + 1))
+            calls.append(scale.most.calls)
+    assert calls[1] < 4.2 * calls[0]
