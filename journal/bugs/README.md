@@ -1152,6 +1152,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [rucio-dataset-closed-short](rucio-dataset-closed-short.md) | `register` closed a dataset that lacked tasks' files |
 | [flawed-outputs-pass-for-good](flawed-outputs-pass-for-good.md) | Outdated and doubtful outputs were approved, delivered, summed and registered |
 | [status-derives-flaws-for-each-row](status-derives-flaws-for-each-row.md) | `status` during a large redo stopped all commits |
+| [second-scan-ends-a-change](second-scan-ends-a-change.md) | A second scan made outdated outputs good again |
+| [correcting-a-shared-file-stops-commits](correcting-a-shared-file-stops-commits.md) | `inventory correct` of a file that millions of tasks share stopped all commits |
 | [groups-gave-wrong-results](groups-gave-wrong-results.md) | Datasets, groups, inputs and patterns gave wrong results with exit 0 |
 | [shared-input-writable-once](shared-input-writable-once.md) | A shared input was writable only for a worker's first task |
 | [connections-judge-certificates-differently](connections-judge-certificates-differently.md) | Storage nodes showed the token to a revoked server, and judged certificates unlike the gateway |

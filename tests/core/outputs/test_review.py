@@ -16,6 +16,7 @@ from carousel.core.outputs import deletion
 from carousel.core.portions import Portions
 from carousel.errors import Conflict
 from carousel.protocol import commands as c
+from carousel.protocol.base import NO_CHECKSUM
 from tests.support.deliveries import OWN, URL, Moving
 from tests.support.productions import Works
 
@@ -91,6 +92,16 @@ def test_a_fetch_leaves_it_out_and_the_delete_that_follows_keeps_it():
     command = c.DeleteOutputs(campaign="pairs", keep_unreplaced=True)
     outcome = deletion.delete(context, command, [(pairs.id, np.arange(2), np.ones(2))])
     assert (outcome.tasks, outcome.unreplaced) == (1, 1)
+
+
+@pytest.mark.parametrize(("adler32", "outdated"), [(NO_CHECKSUM, 1), (7, 0)])
+def test_a_later_scan_ends_a_change_only_if_the_file_has_a_checksum(adler32, outdated):
+    (site := Production()).settle()
+    site.catalog.files.adler32[0] = adler32
+    site.scan([0])
+    site.scan(matching=[0])
+    site.wait(100)
+    assert site.figures("outdated") == [outdated] * 3
 
 
 def test_an_outdated_output_is_no_successor():

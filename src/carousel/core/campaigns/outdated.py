@@ -26,6 +26,7 @@ from carousel.core.outputs.deletion import scope
 from carousel.core.steps import shared_files
 from carousel.errors import Conflict
 from carousel.protocol.alarms import Alarm
+from carousel.protocol.base import NO_CHECKSUM
 
 Ids = NDArray[np.int32]
 Pairs = tuple[Ids, Ids]  # tasks, and a file for each
@@ -134,10 +135,15 @@ class OutdatedOutputs:
         self._context, self._catalog = context, context.catalog
 
     def note_scan(self, differing: Ids, matching: Ids) -> bool:
-        """Record which known files a scan found changed, or not. Return True if that is news."""
+        """Record which known files a scan found changed, or not. Return True if that is news.
+
+        A file that is back at its old size may still have other bytes. Without a checksum, only a
+        correction ends its change.
+        """
         known = r.unpack(self._catalog.site.differing)
         differing, matching = np.setdiff1d(differing, known), np.intersect1d(matching, known)
         matching = np.setdiff1d(matching, self._catalog.files.retired)
+        matching = matching[self._catalog.files.adler32[matching] != NO_CHECKSUM]
         if is_news := bool(len(differing) or len(matching)):
             now = self._context.now
             self._context.record(r.FilesScanned(now, r.pack(differing), r.pack(matching)))
