@@ -3,7 +3,7 @@
 ## The problem
 
 A committed output could be withdrawn, outdated or doubtful. Each had its own derivation, and each reader knew a different few.
-Model testers found ten bugs there: see [the wrong answers](bugs/flawed-outputs-pass-for-good.md) and [the stalls](bugs/status-derives-flaws-for-each-row.md).
+Model testers found eight bugs there: see [the wrong answers](bugs/flawed-outputs-pass-for-good.md) and [the stalls](bugs/status-derives-flaws-for-each-row.md).
 Approval asked about none, and neither did delivery. `status` derived two of them again for each row, through all the row's parents.
 
 ## The design

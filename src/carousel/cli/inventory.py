@@ -334,7 +334,9 @@ def outdated(
         lines.append(
             "To make them again, first run any `carousel inventory correct` that a scan has "
             "printed. Then run `carousel inventory outdated CAMPAIGN --tasks-to FILE` and "
-            "`carousel redo CAMPAIGN --from-file FILE --name NEW`. To keep them, add --accept."
+            "`carousel redo CAMPAIGN --from-file FILE --name NEW`. A step would make the same "
+            "outputs again, so for a step, CAMPAIGN is the one that `carousel why STEP` names. "
+            "To keep them, add --accept."
         )
     answer = {name: table.to_pylist() for name, table in found.items()} if as_json else None
     common.emit(answer, as_json, "\n".join(lines) or "No output came from an old content.")

@@ -18,6 +18,7 @@ from carousel.errors import Conflict
 from carousel.protocol import commands as c
 from carousel.protocol.base import NO_CHECKSUM
 from tests.support.deliveries import OWN, URL, Moving
+from tests.support.expected_failures import known, need
 from tests.support.productions import Works
 
 SUMS = c.Destination(url=f"{URL}-sums", path=OWN)
@@ -180,3 +181,22 @@ def test_causes_come_and_go_at_any_time(seed):
     site.command(c.ChangeCampaign(campaign="reco", verb="accept_outdated"))
     site.wait(500)
     assert site.figures("delivered") == [12, 0, 1] and site.figures("ending") == ["complete"] * 3
+
+
+@known("journal/whether-an-output-stands.md")
+def test_the_manifests_no_longer_list_a_delivered_output_that_has_become_outdated():
+    (site := Production()).settle()
+    site.correct(0)
+    site.wait(2_000)
+    need(site.status("total").outdated)
+    assert not site.places[SUMS.url].standing()
+
+
+@known("journal/bugs/correcting-a-shared-file-stops-commits.md")
+def test_a_correction_takes_the_claims_of_many_tasks_in_portions():
+    site = Works(41, portions=Portions(files=4, pairs=4))
+    site.head("reco", [[task, 40] for task in range(40)])
+    Production.correct(site, 40)
+    records = (it for batch in site.batches for it in batch if isinstance(it, r.TasksChanged))
+    need(sizes := [len(r.unpack(it.tasks)) for it in records])
+    assert max(sizes) < 40

@@ -92,6 +92,14 @@ def test_a_delete_is_refused_while_the_folder_is_another():
     assert len(site.places[FOLDER].files) == 4
 
 
+@known("journal/bugs/collect-trusts-the-nodes-copies.md")
+def test_a_delete_is_refused_if_a_delivered_file_has_rotted_at_its_size():
+    site = Moving(path=OWN)
+    place = site.places[URL]
+    place.files = dict.fromkeys(place.files, -1)
+    assert isinstance(check_files(site, "reco"), Conflict)
+
+
 def test_a_new_leader_finishes_a_replacement(monkeypatch):
     monkeypatch.setattr(replacement, "TURN_CAMPAIGNS", 1)
     monkeypatch.setattr(replacement, "TURN_EVERY_S", 100)

@@ -120,7 +120,8 @@ class Corrections:
         tasks = sum(len(x.unfinished) for x in readers)
         files, parts = len(_rewritten(batch)), []
         if gained := len(batch.size) - files:
-            parts.append(f"{count(gained, 'file')} gained a checksum, so any staged are read again")
+            what = "gained a checksum or returned with one"
+            parts.append(f"{count(gained, 'file')} {what}, so any staged are read again")
         if files:
             parts.append(f"{count(files, 'file')} {'retired' if batch.retired else 'corrected'}")
         if tasks:
