@@ -14,6 +14,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [one-input-waits-behind-wide-tasks](one-input-waits-behind-wide-tasks.md) | A campaign with one input a task waited for paused ones with which it shared nothing |
 | [paused-step-paces-anothers-campaign](paused-step-paces-anothers-campaign.md) | Another owner's paused step paces a campaign that is later made intermediate, or given `drop` |
 | [r03-old-disk-copies-deleted](r03-old-disk-copies-deleted.md) | Claimed copies that an old disk brings back are deleted |
+| [campaign-queued-by-its-group-has-no-claims](campaign-queued-by-its-group-has-no-claims.md) | A campaign that only its group's limit has queued has no claims |
 | [r04-queued-campaign-has-no-claims](r04-queued-campaign-has-no-claims.md) | A queued campaign is accepted with no claims, and its staged inputs are deleted |
 | [stakes-fill-the-buffer](stakes-fill-the-buffer.md) | Requests for the files of a chain of tasks can wait for days. The crawl of the whole site is cured by a ceiling on stakes |
 | [r18-forecasts-are-early](r18-forecasts-are-early.md) | Forecasts can be far too early |
@@ -1215,6 +1216,18 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [restore-steps-redo-with-the-bad-release](restore-steps-redo-with-the-bad-release.md) | After a restore, the redo ran the bad release |
 | [explained-cure-accepts-withdrawn-outputs](explained-cure-accepts-withdrawn-outputs.md) | The printed cure of `redo_unfinished` called withdrawn outputs good |
 | [restore-delivers-what-was-stopped](restore-delivers-what-was-stopped.md) | A restored cluster at once delivered what had been stopped |
+| [held-requests-take-the-reserve](held-requests-take-the-reserve.md) | Three owners' held requests took a healthy production's reserve |
+| [keep-for-lets-held-tasks-fill-the-buffer](keep-for-lets-held-tasks-fill-the-buffer.md) | With `keep_for = "started"`, a sick campaign came to hold the whole buffer |
+| [waiting-request-stops-its-owners-others](waiting-request-stops-its-owners-others.md) | A request that waited for a database stopped its owner's other requests |
+| [one-held-task-holds-a-request-for-good](one-held-task-holds-a-request-for-good.md) | One held task put a request on hold for another request's sake |
+| [one-owners-held-requests-pass-their-limit](one-owners-held-requests-pass-their-limit.md) | One owner's held requests pinned 91% of the buffer, against a limit of 40% |
+| [idle-files-trap-a-linked-campaign](idle-files-trap-a-linked-campaign.md) | A linked campaign read itself into a gridlock beside a paused one |
+| [evicts-from-an-empty-buffer](evicts-from-an-empty-buffer.md) | `keep_for = "started"` evicted files from a buffer that was mostly free |
+| [leader-spins-under-mount-rule](leader-spins-under-mount-rule.md) | The leader took a whole core while a visit waited for its age |
+| [leader-replans-without-end](leader-replans-without-end.md) | The leader made one plan after another for a queued campaign |
+| [request-cannot-interrupt-after-failover](request-cannot-interrupt-after-failover.md) | After a failover, no request could interrupt the old leader's reads |
+| [new-leader-accepts-a-cap-that-stops-all](new-leader-accepts-a-cap-that-stops-all.md) | `carousel cap` accepted a cap in which running campaigns could not finish |
+| [trial-that-does-not-fit-stops-others](trial-that-does-not-fit-stops-others.md) | A trial whose outputs did not fit filled the output area, and stopped all campaigns |
 | [restore-approves-the-old-command](restore-approves-the-old-command.md) | A restore did not name a trial's lost `amend` |
 | [token-create-takes-a-signed-in-name](token-create-takes-a-signed-in-name.md) | `token create` took the name of an expired sign-in |
 | [renamed-account-keeps-its-old-role](renamed-account-keeps-its-old-role.md) | A renamed account kept its old role |

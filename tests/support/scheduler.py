@@ -221,7 +221,7 @@ class Site(Observer):
         return next(c for c in status.campaigns if c.name == name) if name else status
 
     def wait(self, seconds):
-        self._play(lambda: False, self.now + seconds)
+        self._play(lambda: False, self.now + float(seconds))
 
     def until(self, done, within_s=100_000):
         self._play(done, self.now + within_s)

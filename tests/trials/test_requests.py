@@ -34,7 +34,7 @@ def test_a_request_never_yields_to_itself(monkeypatch):
         record(yielding, queue, **how)
 
     monkeypatch.setattr(Yielding, "_record", noting)
-    for seed in 440120, 440141:  # few seeds have a campaign yield
+    for seed in 440117, 440120, 440141:  # few seeds have a campaign yield
         Trial(seed, requests=True).run()
     assert others and all(others)
 

@@ -34,6 +34,22 @@ def validate(engine: Engine[Scheduler]) -> None:
     _visits(of.visits)
     _queues(of.queues)
     _workforce(of.workforce, of.queues)
+    if not (of.buffer.taking_in or of.buffer.has_losses):
+        _lanes(engine)
+
+
+def _lanes(engine: Engine[Scheduler]) -> None:
+    """The room that is free, or is being freed, covers the unused parts of all lanes."""
+    files, steering = engine.context.catalog.files, engine.scheduler.steering
+    book = steering.books.lanes
+    for lane in book.lanes.values():
+        its = book.files_in(lane)
+        _same("bytes in a lane", lane.used_bytes, int(files.size[its].sum()))
+        booked = steering.books.claimed_and_booked(its)
+        _same("files in a lane that are not booked", np.setdiff1d(its, booked).tolist(), [])
+    unused_bytes = sum(lane.unused_bytes for lane in book.lanes.values())
+    _same("unused bytes of the lanes", book.unused_bytes, unused_bytes)
+    _same("bytes that the lanes lack", 0, steering.room.lanes.shortfall_bytes())
 
 
 def _same(what: str, kept: object, derived: object) -> None:

@@ -200,3 +200,16 @@ def test_a_redo_cannot_mend_the_trial_with_a_command_that_the_bulk_would_not_run
         )
     for redo in {"tasks": ["1"]}, {"revision": 1, "command": ["new"]}:
         site.engine.redos.review(c.Redo(campaign="reco", name="fix", **redo), [], [])
+
+
+def test_a_trial_whose_outputs_fill_their_part_of_the_area_is_held_and_leaves_the_rest():
+    head = {"first": range(100), "seconds": 100}
+    site = Delivering(settle=False, tasks=120, head=head, path=OWN, drop=True)
+    for node in site.nodes.storage.values():
+        node.output_limit_bytes = 40
+        node.set_full(False)
+    site.wait(10_000)
+    assert site.catalog.campaign("reco") in site.engine.context.backed_up
+    row = site.status("reco")
+    assert row.state == "held" and row.why.commands[0].startswith("carousel approve reco --anyway")
+    assert not any(node.output_full for node in site.engine.context.nodes)

@@ -6,6 +6,7 @@ import pytest
 
 from carousel.errors import Conflict, TooLarge
 from carousel.protocol.commands import HoldCartridge, Limit
+from tests.support.node_faults import with_grace
 from tests.support.scheduler import FILE_BYTES, READ_S, Site, each, groups, inventory, tidy
 
 TWO_POOLS = {"grid": (3, 4), "partner": (2, 4)}
@@ -217,6 +218,25 @@ def test_a_limit_in_which_the_campaigns_could_not_finish_is_refused():
     site = Site(tidy(400), shares=(60,))
     site.submit("wide", groups(range(400), 20))
     assert isinstance(site.command(Limit(buffer_bytes=10 * FILE_BYTES)), Conflict)
+
+
+def test_a_limit_below_the_task_of_a_promised_request_is_refused():
+    site = Site(tidy(400), shares=(5_000,))
+    site.command(HoldCartridge(cartridge="T0"))
+    site.submit("sum", [list(range(30))])
+    assert not site.engine.scheduler.queues.sweep_places
+    assert isinstance(site.command(Limit(buffer_bytes=20 * FILE_BYTES)), Conflict)
+
+
+@pytest.mark.parametrize(("width", "files"), [(1, 1), (20, 10)])
+def test_a_new_leader_that_awaits_a_node_refuses_such_a_limit_too(width, files):
+    site = with_grace(Site(tidy(400)), 10_000)
+    site.submit("reco", groups(range(400), width), seconds=1_000)
+    site.wait(100)
+    site.nodes.storage["s3"].kill(site.now)
+    site.fail_over()
+    assert with_grace(site, 10_000).engine.scheduler.steering.plan is None
+    assert isinstance(site.command(Limit(buffer_bytes=files * FILE_BYTES)), Conflict)
 
 
 @pytest.mark.parametrize("width", [1, 2])

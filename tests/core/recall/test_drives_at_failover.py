@@ -24,3 +24,13 @@ def test_no_drive_stops_at_a_failover_though_requests_keep_the_orders_short():
         assert busy_drives(site) == DRIVES
         site.wait(RETURN_S)
         assert busy_drives(site) == DRIVES
+
+
+def test_a_request_cuts_short_a_visit_that_the_last_leader_ordered():
+    site = Site(tidy(4_001, 2_000), (8_000,), 2)
+    site.submit("reco", each(range(4_000)))
+    site.wait(300)
+    site.fail_over()
+    site.wait(100)
+    site.submit("ask", [[4_000]])
+    site.until(lambda: "ask" in site.ends, 300)

@@ -4,6 +4,7 @@ import pytest
 
 from carousel.core.catalog import records as r
 from carousel.protocol.commands import SetGroup, SetOwner
+from tests.support.expected_failures import known
 from tests.support.scheduler import Site, each, tidy
 
 
@@ -82,3 +83,9 @@ def test_status_may_come_between_an_assign_and_the_next_step(site):
     site.engine.command(site.now, 0, SetOwner(campaign="ann4", owner=None))
     assert site.status("ann4").state == "queued"
     assert "ann4" in active(site)
+
+
+@known("journal/bugs/campaign-queued-by-its-group-has-no-claims.md")
+def test_staged_files_stay_for_a_campaign_that_only_its_groups_limit_has_queued(site):
+    site.finish()
+    assert set(site.reads.values()) == {1}

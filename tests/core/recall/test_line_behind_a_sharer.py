@@ -80,6 +80,9 @@ def test_a_first_task_that_fits_on_no_node_is_not_planned_for_again_and_again(mo
     assert len(plans) <= 1
 
 
-@known("beside a paused campaign's half-read sharers, the guard refuses an unlinked task")
-def test_no_unlinked_task_waits():
-    assert not at_rest(99)[1]
+UNLINKED = known("beside a paused campaign's half-read sharers, an unlinked task can wait")
+
+
+@pytest.mark.parametrize("seed", [99, pytest.param(128, marks=UNLINKED)])
+def test_no_unlinked_task_waits(seed):
+    assert not at_rest(seed)[1]

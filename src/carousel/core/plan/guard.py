@@ -136,8 +136,7 @@ class Guard:
     def __init__(self, fallback: Fallback, catalog: Catalog, on_disk: Ints) -> None:
         self._fallback, self._campaigns, self._files = fallback, catalog.campaigns, catalog.files
         self._due = fallback.due.data
-        self._reviewed = False  # in this step
-        self._idle_bytes, self._gap_bytes = 0.0, 0
+        self._reviewed = False  # once. After that, `first_task` moves the head on
         self._open_turns = len(fallback.task)
         self._head = 0  # no earlier turn is unfinished
         self._seen = min(FRONT_TURNS, len(fallback.task))
@@ -159,15 +158,6 @@ class Guard:
         self._sure_bytes, self._measured = 0, False  # at most the least headroom; and exactly so
         self._measure()
 
-    def begin_step(self, idle_bytes: float, used_bytes: int, gap_bytes: int) -> None:
-        """Tasks may have finished since the last. The invariant counts on files that are not
-        joined to leave, and `idle_bytes` of them will not. While the next tasks have room beside
-        those, if only with luck as to `gap_bytes`, no early read may take it.
-        """
-        self._reviewed, self._gap_bytes = False, gap_bytes
-        # Idle files that are also early have been counted as that.
-        self._idle_bytes = min(idle_bytes, max(used_bytes - self._early_bytes, 0))
-
     def confine(self, turns: int | None) -> None:
         """Grant nothing for the tasks after so many turns."""
         self._open_turns = len(self._fallback.task) if turns is None else turns
@@ -187,7 +177,7 @@ class Guard:
         """Whether the file may be read now. Call `count` if it is."""
         if self.bars(file):
             return False
-        if size + self._idle_bytes <= self._sure_bytes or not self.is_new_and_early(file):
+        if size <= self._sure_bytes or not self.is_new_and_early(file):
             return True
         if not self._reviewed:
             self._review()
@@ -197,8 +187,6 @@ class Guard:
         self._measure()
         left_bytes = int(spare_bytes[self._front[self._front < due]].min()) - self._early_bytes
         left_bytes -= self._promised_bytes
-        if self._idle_bytes and -self._gap_bytes <= left_bytes - self._idle_bytes < size:
-            return False
         if size <= self._headroom[due // self._width - self._head // self._width]:
             return True
         return due <= self._seen and size <= left_bytes

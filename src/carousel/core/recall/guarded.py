@@ -97,10 +97,6 @@ class Guarded(ABC):
         """Some files are to be read from other cartridges."""
 
     @abstractmethod
-    def largest_unread_bytes(self) -> int:
-        """Return the size of the largest file that is still to be ordered."""
-
-    @abstractmethod
     def released(self, files: Sequence[int]) -> None:
         """The last claim on these files has ended."""
 
@@ -174,13 +170,20 @@ class Guarded(ABC):
         if not (first := self.guard.first_task() if self.guard else None):
             return None
         (campaign, task), closed, live = first, self.closed, self._queues.swept.values()
-        halted, sharers = self.halted(), frozenset(it.id for it in self.sharers_in_the_way())
+        halted = self.halted() | self.short_of_room()
+        sharers = frozenset(it.id for it in self.sharers_in_the_way())
         inputs = campaign.inputs(task) if closed else ()
         lacking = [file for file in inputs if file not in self._buffer.by_file]
         shut = bool(closed) and not closed.isdisjoint(map(self._media.cartridge, lacking))
         if not (shut or sharers or campaign.state_at[task] or campaign.id in halted):
             return None
         return Blockage(campaign.id, task, halted, closed, sum([q.held for q in live]), sharers)
+
+    def short_of_room(self) -> frozenset[int]:
+        """Return the campaigns that should go last, if the first task has long found no room while
+        the guard refuses others that have some.
+        """
+        return frozenset()
 
     def sharers_in_the_way(self) -> list[TaskQueue]:
         """Return the backed-up campaigns, if all work has stopped because one of those keeps an

@@ -13,7 +13,7 @@ from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.room import under_limit
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.catalog.campaign import LAST_CLAIMING
+from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.catalog.records import Cause, Phase, TaskState
 from carousel.core.context import Context
 from carousel.core.peers import shares
@@ -24,7 +24,7 @@ from carousel.core.plan.proposals import Proposal, fits_at_once, propose, refusa
 from carousel.core.plan.splits import Choice
 from carousel.core.plan.stills import Stills
 from carousel.core.recall.additions import Additions
-from carousel.core.recall.campaign_admission import REOPENED, CampaignAdmission
+from carousel.core.recall.campaign_admission import REOPENED, CampaignAdmission, has_claims
 from carousel.core.recall.guarded import Blockage, Guarded, Lack
 from carousel.core.recall.media import Media
 from carousel.core.recall.sharing import Sharing
@@ -122,10 +122,12 @@ class Replanner(Generic[E]):
         self._stale |= admission.unsure
         self._look_for_obstructions()
         self._stale |= self._obstacles is not None and self._weighed != self._yielding()
+        has_drained = admission.frozen and not (self._stale or self._blind) and admission.drained
+        # The bytes in use do not show a drain while other campaigns go on. The plan begins before
+        # the thaw, or it would take their reads for the drain's, and ask for the next drain.
+        self._stale |= bool(has_drained and admission.exempt)
         if not (self._stale or self._obstacles_shrank()):
-            if admission.frozen and admission.drained and not self._blind:
-                # The bytes in use do not show a drain while other campaigns go on.
-                self._stale = bool(admission.exempt)
+            if has_drained:
                 admission.frozen = False
                 admission.reconsider()
                 self._context.wake(self._context.now)
@@ -245,10 +247,12 @@ class Replanner(Generic[E]):
         self._context.run(lambda: next(filter(None, reasons), None), then, is_review=True)
 
     def review_buffer_limit(self, buffer_bytes: int, node_bytes: int | None) -> None:
-        plan, guard = self._admission.plan, self._admission.guard
+        """Refuse a buffer in which the running campaigns could not finish, or may not."""
+        admission, catalog = self._admission, self._catalog
         most_bytes = max(self._nominal_shares(draining=False, limit_bytes=buffer_bytes))
         most_bytes = most_bytes if node_bytes is None else node_bytes
-        if plan is None or not (largest_bytes := self._admission.largest_unread_bytes()):
+        running = [it for it in catalog.unfinished.values() if it.reads_tape and has_claims(it)]
+        if not (largest_bytes := self._largest_unread_bytes(running)):
             return
         if largest_bytes > most_bytes:
             raise Conflict(
@@ -256,14 +260,31 @@ class Replanner(Generic[E]):
                 f"{size(most_bytes)}, and a file of {size(largest_bytes)} is still "
                 "to be read"
             )
+        now_bytes = min(self._context.settings.cap_bytes, catalog.site.buffer_limit_bytes or np.inf)
         # The guard outlasts the last campaign with several inputs a task, until the next plan.
-        has_joins = any(not it.single for it in self._catalog.unfinished.values() if it.reads_tape)
-        need_bytes = guard.need_bytes if guard and has_joins else 0
-        if need_bytes > buffer_bytes and buffer_bytes < sum(plan.demand.shares):
+        if all(it.single for it in running) or buffer_bytes >= now_bytes:
+            return
+        if admission.plan is None:
+            raise Conflict(
+                "a new leader does not know yet how much buffer the running campaigns need to "
+                "finish, since it has not heard every storage node: try again when `carousel "
+                "status` shows reads, or suspend those with several inputs a task first"
+            )
+        need_bytes = admission.guard.need_bytes if admission.guard else admission.promised_bytes
+        if need_bytes > buffer_bytes:
             raise Conflict(
                 f"the running campaigns need {size(need_bytes)} of buffer to finish, which is more "
                 f"than {size(buffer_bytes)}: suspend one of those with several inputs a task first"
             )
+
+    def _largest_unread_bytes(self, campaigns: list[Campaign]) -> int:
+        largest_bytes, files = 0, self._catalog.files
+        for campaign in campaigns:
+            if files.largest_bytes > largest_bytes:
+                its = campaign.claimed_inputs()
+                unread = ~self._buffer.counted[its]
+                largest_bytes = int(files.size[its].max(initial=largest_bytes, where=unread))
+        return largest_bytes
 
     def _nominal_shares(self, *, draining: bool, limit_bytes: int | None = None) -> tuple[int, ...]:
         """What the nodes hold when all are here, with or without those that are draining."""

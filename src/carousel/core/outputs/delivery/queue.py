@@ -116,6 +116,8 @@ class DeliveryQueue:
             return
         if len(self._in_hand) + len(self._arrived) >= WINDOW_OUTPUTS or self._is_withheld:
             self.sweep_in(0)
+            if self._withheld:  # no sweep comes, and what waits must still be weighed
+                self.mark_dirty()
             return
         self._in_hand.add(result.task)
         if self.senders.sated:

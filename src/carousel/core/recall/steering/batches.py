@@ -100,7 +100,7 @@ class Batches:
             # The first of a kind is opened like any task, which tells all the other rules.
             room.open(kind.opener, tasks.item(done), sponsor, as_guest=sponsor.is_request)
             count = self._orders.order_all(visit, file_list[done:end], owner_lists[done:end], reads)
-            room.free_bytes -= int(sizes[done + 1 : done + count].sum())
+            room.charge(kind.opener, int(sizes[done + 1 : done + count].sum()))
             if (done := done + count) < end:
                 break
         for file, readers in zip(file_list[:done], owner_lists, strict=False):
@@ -118,14 +118,16 @@ class Batches:
         """Return whether a file of each kind could be opened even after all of these."""
         room, welcome = self._room, Welcome(turn.welcome)
         welcome.spills = turn.welcome.spills
-        before = room.free_bytes, {it: it.unready_bytes for kind in kinds for it in kind.owners}
+        before = {it: it.unready_bytes for kind in kinds for it in kind.owners}
         for kind in kinds:
-            room.free_bytes -= kind.size_bytes
+            room.charge(kind.opener, kind.size_bytes)
             for need in kind.owners:
                 need.unready_bytes += kind.size_bytes
-        may_open = not any(room.refusal(kind.opener, kind.task, welcome) for kind in kinds)
-        room.free_bytes = before[0]
-        for need, unready_bytes in before[1].items():
+        may_open = room.free_bytes >= room.lanes.kept_from(None)
+        may_open = may_open and not any(room.refusal(it.opener, it.task, welcome) for it in kinds)
+        for kind in kinds:
+            room.charge(kind.opener, -kind.size_bytes)
+        for need, unready_bytes in before.items():
             need.unready_bytes = unready_bytes
         if may_open:
             turn.welcome.update(welcome)

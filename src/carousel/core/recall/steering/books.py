@@ -20,6 +20,7 @@ from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.portions import IN_ARRAYS
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.media import Media
+from carousel.core.recall.steering.lane_book import LaneBook
 from carousel.core.recall.steering.needs import OPEN, OUT, WAITING, Need, Party, Refusal
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import Pair
@@ -61,6 +62,7 @@ class Books:
         self.pins: dict[int, list[Need]] = {}  # file: the campaigns with unopened readers
         self.old_pins: deque[tuple[float, int]] = deque()  # since when, and which file
         self.guests: set[int] = set()
+        self.lanes = LaneBook(self._files)
         self.loans: dict[int, Party] = {}
         self.news: dict[int, int] = defaultdict(int)  # by cartridge: rises with its stops and debts
         self.on_order: dict[int, list[Need]] = {}  # file: who claimed it when it was ordered
@@ -86,6 +88,9 @@ class Books:
         counted, owed = self._buffer.counted_at, self.owed_on
         return [file for file in files if not (counted[file] or file in owed)]
 
+    def claimed_and_booked(self, files: Ints) -> Ints:
+        return np.asarray(files[self._are_booked(files) & (self._files.claims[files] > 0)])
+
     def weight(self, need: Need, files: Iterable[int]) -> float:
         """Return a task's part of its inputs, which it may share with the campaign's others."""
         size = self._files.size.data.__getitem__
@@ -93,6 +98,7 @@ class Books:
 
     def measure(self) -> None:
         """Add up the pins and the loans again, since files may have other sizes now."""
+        self.lanes.measure()
         size = self._files.size.item
         self.pinned_bytes, self.owed_bytes = sum(map(size, self.pins)), sum(map(size, self.owed_on))
         for need in self.linked:
@@ -457,6 +463,7 @@ class Books:
         """Drop a debt that no open task needs."""
         self._settle(file)
         self._unbook(file)
+        self.lanes.leave([file])
 
     def ordered(self, file: int, size: int, owners: list[Need]) -> None:
         if file in self.owed_on:
@@ -486,14 +493,17 @@ class Books:
             else:
                 self._unpin(need, need.queue.campaign.inputs(task))
 
-    def released(self, files: Iterable[int]) -> None:
+    def released(self, files: Sequence[int]) -> None:
+        self.lanes.leave(files)
         for file in files if self.loans or self.owed_on else ():
             if file in self.owed_on:
                 self.forgive(file)
             elif file in self.loans:
                 self.end_loan(file)
 
-    def forget_unclaimed(self) -> None:
+    def forget_unclaimed(self, staged: Ints) -> None:
+        """`staged` are those of them that are in the buffer."""
+        self.lanes.leave_all(distinct(staged))
         claims = self._files.claims_at
         self.released([file for file in (*self.owed_on, *self.loans) if not claims[file]])
 
@@ -523,6 +533,7 @@ class Books:
             else:
                 self.close(need, tasks)
                 unsure.append(need)
+        self.lanes.leave_all(files[~self._are_booked(files)])
         return unsure
 
     def _owe_again(self, need: Need, files: Ints, tasks: Ints) -> None:

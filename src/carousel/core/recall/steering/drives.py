@@ -36,7 +36,7 @@ FEW_PENDING = 64  # reads on order, whose moves are timed one by one
 
 @dataclass(eq=False, slots=True)
 class Mount:
-    """A visit, with one turn at a time. An earlier leader's visit, or a retry, has none."""
+    """A visit, with one turn at a time. A retry has none."""
 
     visit: Visit
     turn: Turn | None = None
@@ -46,6 +46,7 @@ class Mount:
     look_at: float = math.inf  # when its next turn is to be chosen
     latest: float = math.inf  # when it must have a drive, if it is one too many
     asker: Need | None = None  # the quick campaign for which it was queued under a mount rule
+    lacks_owner: bool = False  # it is an earlier leader's, and has had no turn yet
     is_cut: bool = False
     is_parked: bool = False  # it has nothing to read, and keeps its drive while it waits for room
 
@@ -98,6 +99,16 @@ class Drives:
         self._time(mount)
         if visit.id in self._visits.feeding:
             visit.more, mount.look_at = True, self._context.now
+            mount.lacks_owner = not visit.is_retry
+
+    def _find_owner(self, mount: Mount) -> None:
+        """Give an earlier leader's visit a turn, without which nobody could cut it short."""
+        pending = islice(mount.visit.pending.values(), TRIES)
+        owners = (self._books.claimants(it.file).owners for it in pending if it.file >= 0)
+        known = [need for its in owners for need in its if need.index]
+        if owner := min(known, key=lambda it: it.haste_s, default=None):
+            self._begin_turn(mount, Turn(mount.visit.cartridge, owner, False, is_adopted=True))
+            self._turns.recheck = True
 
     def waits_for(self, need: Need, cartridge: int) -> bool:
         """If the cartridge is in use, have the campaign woken when it is free, and return True."""
@@ -121,6 +132,8 @@ class Drives:
         self._context.allowance.begin_phase()
         self._tries, hungry, visits.hungry = MAX_CLAIMANTS, visits.hungry, {}
         for number, mount in list(self.mounts.items()):
+            if mount.lacks_owner and number in visits.feeding:
+                self._find_owner(mount)
             if number in visits.feeding and (number in hungry or mount.look_at <= now):
                 self._feed(mount)
         recheck, self._turns.recheck = self._turns.recheck, False
@@ -219,7 +232,7 @@ class Drives:
             return True
         turns, turn = self._turns, mount.turn
         if mount.visit.more and self._is_early(mount) and not turns.is_quick(need):
-            return True
+            return self._orders.may_fill_up(mount.visit) or not self.waits_for(need, cartridge)
         if turn and turn.owner is not need and mount.visit.mounted:
             takes = self._has_read(mount) and turns.is_quick(need)
             if mount.is_parked or (takes and turns.may_cut(need, turn.owner)):
@@ -246,12 +259,13 @@ class Drives:
         return mount
 
     def _begin_turn(self, mount: Mount, turn: Turn) -> None:
-        owner, mount.turn = turn.owner, turn
+        owner, mount.turn, mount.lacks_owner = turn.owner, turn, False
         turn.party, turn.is_quick = owner.party, self._turns.is_quick(owner)
         mount.visit.group = owner.party.group
-        self._reading.read_early(turn)
+        if not turn.is_adopted:
+            self._reading.read_early(turn)
         self._turns.count_turn(owner, owner.party, turn.is_quick, 1)
-        if mount.visit.mounted:
+        if mount.visit.mounted and not turn.is_adopted:
             self._note_ready(mount, self._context.now + self._scale.toll_s / 8)
 
     def _note_ready(self, mount: Mount, when: float) -> None:
@@ -353,7 +367,7 @@ class Drives:
         mount.look_at = math.inf
         for _ in range(TRIES):
             turn = mount.turn
-            is_done = not turn or self._fill(mount, turn, reads)
+            is_done = not turn or turn.is_adopted or self._fill(mount, turn, reads)
             self._time(mount)
             if not self._orders.allowance:
                 self._visits.feed_later(visit)
@@ -387,11 +401,10 @@ class Drives:
             return None
         waiters = self._waiters.get(cartridge, {})
         waiters = {need: None for need in islice(waiters, TRIES**2) if need.is_live}
-        turn = self._routes.pass_on(cartridge, mount.head, mount.turn, waiters, stay)
-        is_same = turn and mount.turn and turn.owner is mount.turn.owner and not turn.is_sweep
-        return (
-            None if is_same and mount.turn and (mount.turn.blocked or mount.turn.skipped) else turn
-        )
+        last = None if mount.turn and mount.turn.is_adopted else mount.turn
+        turn = self._routes.pass_on(cartridge, mount.head, last, waiters, stay)
+        is_same = turn and last and turn.owner is last.owner and not turn.is_sweep
+        return None if is_same and last and (last.blocked or last.skipped) else turn
 
     def _close(self, mount: Mount) -> None:
         self._visits.close(mount.visit)
@@ -414,10 +427,13 @@ class Drives:
             mount.turn.start, mount.turn.is_through = start, False
 
     def _take_over(self, mount: Mount, turn: Turn) -> bool:
-        """Return False if the visit waits for room or for its age, and this turn adds nothing."""
+        """Return False if the visit waits for room or for its age, and this turn adds nothing.
+
+        Such a turn would queue its campaign again, and so ask for the next step at once.
+        """
         reads = list[Read]()
         if mount.is_parked or not mount.visit.mounted:
-            if self._fill(mount, turn, reads) and not reads:
+            if (self._fill(mount, turn, reads) or not mount.visit.mounted) and not reads:
                 return False
             self._visits.order(mount.visit, reads)
         else:

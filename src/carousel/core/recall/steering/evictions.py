@@ -4,6 +4,7 @@ A campaign with `keep_for = "started"` stops no request. A file that a request h
 *spare* if only tasks of such campaigns read it, and none of those tasks is about to start.
 """
 
+import math
 from functools import partial
 
 import numpy as np
@@ -15,14 +16,17 @@ from carousel.core.catalog.campaign import LAST_CLAIMING, Campaign
 from carousel.core.context import Context
 from carousel.core.plan.demand import Flags, Ints, distinct
 from carousel.core.recall.guarded import Guarded
+from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.needs import OPEN, WAITING, Need
 from carousel.core.recall.steering.room import Room, request_bytes
+from carousel.core.recall.steering.scale import Scale
 from carousel.core.recall.steering.shares import Shares
 from carousel.core.tasks.queues import TaskQueues
 from carousel.core.tasks.readers import WIDE_READERS, Readers
 
-SPARE = 1 / 16  # of the cap: the most that is kept of spare files
+AMPLE = 1 / 2  # of the cap: with so much free, room is short only if a campaign has been refused
+SPARE = 1 / 16  # of the cap: the most that is kept of spare files then
 MAX_LISTED = 2**20  # inputs: a campaign with more is not looked at as a possible request
 
 
@@ -33,16 +37,19 @@ class Evictions:
         parts: tuple[Buffer, TaskQueues],
         rules: tuple[Books, Room, Shares],
         guarded: Guarded,
+        scale: Scale,
     ) -> None:
         self._context, self._catalog, self._files = context, context.catalog, context.catalog.files
         (self._buffer, self._queues), (self._books, self._room, self._shares) = parts, rules
-        self._guarded = guarded
+        self._guarded, self._scale, self._short_until = guarded, scale, -math.inf
         self._leaving: list[Copy] = []
         self.may_lack_loans = True  # the buffer has copies that this leader did not order
         self._is_searching = False
 
     def tick(self) -> None:
-        """Evict the oldest spare files, until the rest leave as much room as they take."""
+        """If room is short, evict the oldest spare files, until the rest leave as much room as they
+        take.
+        """
         books, buffer, readers = self._books, self._buffer, self._queues.readers
         self._credit_the_guard()
         lenders = (self._catalog.lends(need.queue.campaign) for need in books.needs.values())
@@ -50,6 +57,8 @@ class Evictions:
             return
         if self.may_lack_loans and not self._is_searching:
             self._search_for_loans()
+        if not self._is_room_short():
+            return
         loans = np.fromiter(books.loans, np.int32, len(books.loans))
         loans = loans[buffer.servable[loans] & (readers.counts(loans) <= WIDE_READERS)]
         spare = loans[np.isin(loans, self._spare_among(np.sort(loans), readers))]
@@ -59,6 +68,15 @@ class Evictions:
         excess_bytes = spare_bytes.max(initial=0) - min(SPARE * buffer.room_bytes, room_bytes)
         if excess_bytes > 0 and len(spare):
             self._evict(spare[: spare_bytes.searchsorted(excess_bytes) + 1], readers)
+
+    def _is_room_short(self) -> bool:
+        """That lasts a while, so that the next request need not wait for a tick."""
+        books, now = self._books, self._context.now
+        refusals = (it.refusal for it in books.needs.values() if not it.queue.stalled)
+        is_full = books.free_bytes < AMPLE * self._buffer.room_bytes or self._guarded.frozen
+        if is_full or any(it and it.cause is not Cause.LIBRARY for it in refusals):
+            self._short_until = now + self._scale.hour_s
+        return now < self._short_until
 
     def _search_for_loans(self) -> None:
         buffer, self.may_lack_loans, self._is_searching = self._buffer, False, True

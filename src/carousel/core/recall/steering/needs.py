@@ -35,8 +35,9 @@ class Party:
     group: str
     share: float = 1
     campaigns: int = 0
-    idle_bytes: float = 0  # the backlogs of its requests that are stalled or held
-    failed_bytes: float = 0  # of those, the backlogs of the requests whose tasks have failed
+    open_bytes: float = 0  # of its requests' open and held tasks
+    idle_bytes: float = 0  # of those, the backlogs that wait for more than a slot
+    stalled_bytes: float = 0  # of those, the backlogs of requests that are paused or lack workers
     lent_bytes: int = 0  # booked for its requests, and still in the buffer
     drives: int = 0
     quick_drives: int = 0  # of those, the drives of its quick campaigns
@@ -72,6 +73,13 @@ class Order:
         self._tasks, self._turns = tasks, turns
         self.at = 0
         self.passed = 0  # the tasks before this place wait for a campaign that is backed up
+
+    @property
+    def is_last(self) -> bool:
+        return self._turns is None
+
+    def between(self, first: int, end: int) -> Ints:
+        return self._tasks[first:end]
 
     def first(self, marks: NDArray[np.uint8]) -> tuple[float, int] | None:
         """Return the turn and the task."""
@@ -129,6 +137,8 @@ class Need:
     stuck_bytes: float = 0  # the part of its backlog that is over those, at the last tick
     parent_bytes: float = 0  # a step's staged files that wait for its parent's tasks
     counted_bytes: float = 0  # of its commits, those that its account has been credited with
+    shares_next: bool = False  # with nothing open, it lacked room for files that others would keep
+    is_in_lane: bool = False  # the files that it had on disk have been offered to its lane
     sampled: tuple[int, float] = -1, 0  # the epoch and its unread bytes, at the last sample
     shared_part: float = 0  # of its unread bytes, what other campaigns read too
     own_part: float = 1  # of those bytes, if each file is split among its readers

@@ -52,8 +52,7 @@ class Orders:
         room_bytes = max(window_bytes, 2 * (window_bytes - need.opened_bytes) * bool(keeps_up))
         self._start_bytes = START_FRACTION * room_bytes / scale.drives
         if not visit.mounted:  # a smaller order would hold its room while it waits for its age
-            due_bytes = min(mount_rule.least_order_bytes(timing), scale.cap_bytes / scale.drives)
-            self._start_bytes = max(self._start_bytes, due_bytes)
+            self._start_bytes = max(self._start_bytes, self._due_bytes(timing))
         least_bytes = max(short_order_bytes(timing), mount_rule.least_order_bytes(timing))
         self._ahead_bytes = least_bytes = min(least_bytes, self._start_bytes)
         if timing.mount_rule or timing.orders_whole_visits or (visit.mounted and not short):
@@ -66,6 +65,14 @@ class Orders:
         self._start_bytes = max(self._start_bytes, transit_bytes)
         self._ahead_bytes = max(self._ahead_bytes, transit_bytes)
         visit.want_more(max(low_bytes, transit_bytes))
+
+    def _due_bytes(self, timing: Timing) -> float:
+        return min(mount_rule.least_order_bytes(timing), self._scale.cap_bytes / self._scale.drives)
+
+    def may_fill_up(self, visit: Visit) -> bool:
+        """Return whether a visit that waits for its age would be given further reads."""
+        due_bytes = self._due_bytes(visit.library.timing or self._scale.timing)
+        return visit.pending_bytes < due_bytes and len(visit.pending) < MAX_READS_AHEAD
 
     def has_enough(self, visit: Visit) -> bool:
         reads = len(visit.pending)
@@ -122,12 +129,17 @@ class Orders:
             self.allowance *= not self._of_the_turn.is_spent
         return count
 
-    def order_failing(self, visit: Visit, files: list[int]) -> list[Read]:
-        """Order a try of the first of these files, past all limits but the guard's."""
+    def order_failing(self, visit: Visit, files: list[int], spare_bytes: float) -> list[Read]:
+        """Order a try of the first of these files, past all limits but the guard's and the lanes'.
+
+        The lanes leave `spare_bytes`.
+        """
         reads, most_bytes = list[Read](), RETRY_FRACTION * self._buffer.free_bytes
         for file in files:
-            is_much = visit.pending_bytes + self._files.size.item(file) > most_bytes
-            if not self.allowance or (reads and is_much):
+            size_bytes = self._files.size.item(file)
+            if not self.allowance or (reads and visit.pending_bytes + size_bytes > most_bytes):
+                break
+            if not self._books.is_booked(file) and visit.pending_bytes + size_bytes > spare_bytes:
                 break
             if self._files.claims_at[file] and not self._buffer.counted_at[file]:
                 self.order(visit, file, reads)

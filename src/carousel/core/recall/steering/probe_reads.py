@@ -17,7 +17,6 @@ from carousel.core.tasks.backlog import GOLDEN_RATIO
 
 MAX_PROBE_READS = 16  # in one trip: in a real outage each is a mount that was made in vain
 TRIP_FRACTION = 1 / 8  # of the buffer: for all of them, unless the first is larger
-LEFT_FRACTION = 1 / 32  # of the buffer: each leaves so much free, and its own size
 CHOICE = 64  # neighbouring tasks, of which the one with least to read is taken
 
 
@@ -42,8 +41,8 @@ class ProbeReads:
         ):
             trip = self._with_next(need, trip)
         cost_bytes = None if trip.probe_read is None else self._cost_bytes(need, trip.probe_read)
-        left_bytes = max(cost_bytes or 0, LEFT_FRACTION * self._scale.cap_bytes)
-        has_room = room.free_bytes - room.kept_from(need) - (cost_bytes or 0) >= left_bytes
+        has_room = room.free_bytes - room.lanes.kept_from(None) >= (cost_bytes or 0)
+        has_room &= room.free_bytes >= 2 * (cost_bytes or 0)
         queue.probe_read_with(trip, has_room or not cost_bytes)
         if cost_bytes and has_room and trip.probe_read is not None:
             room.open(need, trip.probe_read, need, as_guest=True)

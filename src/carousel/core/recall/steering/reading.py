@@ -44,6 +44,7 @@ class Turn:
     wraps: bool = False  # the sweep goes on from the cartridge's start when it reaches the end
     party: Party | None = None  # that is charged for it
     is_quick: bool = False  # it counts among that party's quick drives
+    is_adopted: bool = False  # it only stands for the reads that an earlier leader ordered
     blocked: bool = False  # it has stopped for lack of room
     is_paused: bool = False  # or only so that the step is not long, and goes on in the next
     left_at: int | None = None  # where it began to leave files out for another's held tasks

@@ -7,16 +7,18 @@ import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.paged_out import start_and_size
+from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints, distinct
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.media import Media
 from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.lanes import DOOR, Lanes
 from carousel.core.recall.steering.line import Line, first_of, head_of
 from carousel.core.recall.steering.needs import WAITING, Account, Need, Refusal
 from carousel.core.recall.steering.scale import Scale
-from carousel.core.tasks.attempts import NOT_STARTED
+from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
 from carousel.core.tasks.blame import BREAKER_TASKS
 from carousel.core.tasks.queues import MAX_READY, TaskQueues
 
@@ -43,19 +45,17 @@ EARLY, EARLY_ALONE = 1 / 16, 0.4  # of the cap: the limit of pins for early read
 # Of the cap: how far pins and backlogs may grow by the files that are shared with...
 FITS = 3 / 4  # a production,
 CEILING = 0.92  # a request,
-TOP = 0.98  # and a request of a higher priority
+TOP = 1 - DOOR  # and a request of a higher priority
 PINNED = 1 / 2  # of the cap: how far all but the last may take the pins, if some must wait anyway
 LEAST_SHARE, EXCESS = 1 / 16, 4  # what a party's requests hold beyond its share counts this often
 # Of the cap: how far a campaign may take pins and backlogs for another that...
 SPILL_HELD = 7 / 8  # runs, and has held tasks, or is all that keeps the campaign from its end,
 SPILL = 2 / 3  # or does not run, if it has nothing else to read itself;
 SPILL_BUSY = 1 / 2  # likewise, on a site with requests or linked tasks
-LADEN, LADEN_ALONE = 0.4, 0.75  # of the cap: a party's requests that stand; with no production
+LADEN, LADEN_ALONE = 0.4, 0.75  # of the cap: what a party's requests have open; see `_left_for`
 UNCOUNTED = 1 / 2  # of the cap: how far a new leader fills it before it knows the backlogs
 FIRST_S = 0.5  # and for how long it books nothing meanwhile
 HELD = 1 / 3  # of the room that the others leave: the inputs of a campaign's held tasks
-RESERVES = 1 / 2  # of the cap: the most that is kept for the next tasks of healthy productions
-SICK = 1 / 4  # of the cap: once sick campaigns hold more, healthy ones are kept FEED to stream in
 CROWD = 8  # campaigns with a stop on one cartridge: further ones add ever fewer mounts
 FEW_READERS = 16  # of a pin, whose other inputs are looked at
 SAMPLED_TASKS, DRIFT = 512, 1 / 16  # a sample stands until so much of the unread bytes has gone
@@ -91,6 +91,7 @@ class Room:
         self._buffer, self._queues, self._media = parts
         self._guarded, self._scale = guarded, scale
         self.line = Line()
+        self.lanes = Lanes(context, self._buffer, books, scale, self._lacks_only_room)
         self.productions: dict[Need, None] = {}
         self.accounts: dict[tuple[object, ...], Account] = {}  # of requests
         self.backlog_bytes = 0.0
@@ -105,12 +106,8 @@ class Room:
         self._stuck_bytes = 0.0  # the productions' backlogs, less what their running tasks hold
         self._asked_bytes = 0.0  # what the requests that wait for pins have yet to read
         self.overcounting: object = None  # a guard that keeps room for reads that were cancelled
-        self._starved: tuple[Need, int, float] | None = None  # who, for what room, and when
-        self._drained_for: list[Need] = []  # at the last tick
-        self._unreserved: dict[Need, float] = {}  # until when no room is kept for its next task
         self._head: tuple[Need, int] | None = None
-        self._reserves: dict[Need, float] = {}
-        self._reserved_bytes = self._working_bytes = 0.0
+        self._working_bytes = 0.0  # of the running tasks that can be counted on to end
         self._surveyed_at, self._knows_backlogs = -math.inf, False
         self._is_idle = False  # every campaign that has files to read is stalled
 
@@ -131,12 +128,19 @@ class Room:
     def usable_bytes(self) -> float:
         return self._scale.cap_bytes - self._books.pinned_bytes - self.backlog_bytes
 
-    def begin_step(self, *, knows_backlogs: bool = True) -> None:
-        """Count what the campaigns hold. A crowd of them is counted less often."""
-        books, now, running = self._books, self._context.now, self._queues.running
+    def begin_step(self, *, knows_backlogs: bool, is_tick: bool = False) -> None:
+        books = self._books
         self.free_bytes, self._largest_bytes = books.free_bytes, max(self._buffer.shares, default=0)
         self.free_bytes -= 0 if knows_backlogs else int((1 - UNCOUNTED) * self._scale.cap_bytes)
         self._knows_backlogs = knows_backlogs
+        self._survey()
+        if knows_backlogs:
+            coming_bytes = self._working_bytes + books.unready_bytes
+            self.lanes.begin_step(self.free_bytes, coming_bytes, is_tick=is_tick)
+
+    def _survey(self) -> None:
+        """Count what the campaigns hold. A crowd of them is counted less often."""
+        books, now, running = self._books, self._context.now, self._queues.running
         crowd = (len(running) + len(self.busy)) // 128
         if now < self._surveyed_at + crowd * self._context.durations.crowd_look_s:
             return
@@ -144,40 +148,14 @@ class Room:
         self._is_idle = all(it.queue.stalled for it in needs.values() if it.stops)
         seen = self.busy | dict.fromkeys(needs[it] for it in running if it in needs)
         for need in seen:
-            need.account.backlog_bytes = need.party.idle_bytes = need.party.failed_bytes = 0
+            party, need.account.backlog_bytes = need.party, 0
+            party.open_bytes = party.idle_bytes = party.stalled_bytes = 0
         self.busy = {need: None for need in seen if need.is_live and self._weigh(need)}
         backlog_bytes = sum([need.backlog_bytes for need in self.busy])  # may count a file twice
         self.backlog_bytes = min(backlog_bytes, self._buffer.used_bytes)
-        self._working_bytes = sum([it.working_bytes for it in self.busy if not it.queue.stalled])
+        working = (it for it in self.busy if not (it.queue.stalled or it.queue.stuck))
+        self._working_bytes = sum([it.working_bytes for it in working])
         books.unready_bytes = sum([need.unready_bytes for need in self.busy])
-        self._reserves = self._count_reserves()
-        self._reserved_bytes = sum(self._reserves.values())
-
-    def _count_reserves(self) -> dict[Need, float]:
-        """Return the room that is kept for each healthy production: for its largest task, and
-        beside sick campaigns for its part of FEED, by what it has left to read.
-        """
-        cap, reserves = self._scale.cap_bytes, dict[Need, float]()
-        well = {it: it.unread_bytes for it in self.productions if self._could_go_on(it)}
-        sick_bytes = sum([it.backlog_bytes for it in self.busy if it.queue.standing])
-        part = min(FEED * cap / (sum(well.values()) + 1), 1) * (sick_bytes > SICK * cap)
-        most_bytes = self.free_bytes + self._books.unready_bytes + self._working_bytes
-        for need, unread_bytes in well.items():
-            task_bytes = need.index.largest_bytes if need.index else 0
-            held_bytes = need.opened_bytes - need.queue.held_bytes
-            if task_bytes - need.pinned_bytes <= most_bytes:  # its pins may be that task's
-                reserves[need] = max(max(task_bytes, part * unread_bytes) - held_bytes, 0)
-        return reserves
-
-    def _could_go_on(self, need: Need) -> bool:
-        is_barred = need.refusal and need.refusal.cause in (Cause.SHARER, Cause.LIBRARY)
-        has_failed = need.queue.parked and not need.queue.at_work
-        is_out = need.queue.stalled or need in self._unreserved
-        return bool(need.stops) and not (is_out or is_barred or has_failed)
-
-    def kept_from(self, need: Need) -> float:
-        kept_bytes = self._reserved_bytes - self._reserves.get(need, 0)
-        return min(kept_bytes, RESERVES * self._scale.cap_bytes)
 
     def _weigh(self, need: Need) -> bool:
         queue, task_bytes = need.queue, need.queue.task_bytes
@@ -195,12 +173,28 @@ class Room:
         else:
             need.unready_bytes = need.ordered_bytes
         if need.is_request:
-            need.account = self.account_of(need)
-            need.party.idle_bytes += need.backlog_bytes * queue.standing
-            need.party.failed_bytes += need.backlog_bytes if queue.failing else queue.held_bytes
-        need.account.backlog_bytes += need.backlog_bytes - queue.held_bytes * (not need.is_request)
+            self._charge_party(need)
+        else:
+            need.account.backlog_bytes += need.backlog_bytes - queue.held_bytes
         self.credit(need)
-        return need.opened_bytes > 0 or bool(need.owed)
+        is_unweighed = need.is_request and _unweighed_bytes(queue) > 0
+        return need.opened_bytes > 0 or bool(need.owed) or is_unweighed
+
+    def _charge_party(self, request: Need) -> None:
+        """Requests that can run share a limit only on what waits for a slot."""
+        queue, party, backlog_bytes = request.queue, request.party, request.backlog_bytes
+        idle_bytes = backlog_bytes if self._is_kept_back(request) else _waits_for_more(queue)
+        request.account = self.account_of(request)
+        request.account.backlog_bytes += backlog_bytes - idle_bytes * (not queue.stalled)
+        party.open_bytes += request.opened_bytes + _unweighed_bytes(queue)
+        party.idle_bytes += idle_bytes
+        if queue.stalled and not queue.failing:
+            party.stalled_bytes += backlog_bytes - queue.held_bytes
+
+    def _is_kept_back(self, need: Need) -> bool:
+        """Return whether further slots would start none of its tasks."""
+        queue = need.queue
+        return queue.stalled or queue.load >= queue.max_running or queue.allowance == 0
 
     def _unfed_bytes(self, need: Need) -> float:
         """Return what a step keeps for its parent's tasks. If it is well, those that run or are
@@ -221,7 +215,7 @@ class Room:
     def account_of(self, request: Need) -> Account:
         """Requests that cannot run share an account, and leave their healthy kin alone."""
         queue = request.queue
-        key = request.party, request.priority, queue.pools, queue.standing
+        key = request.party, request.priority, queue.pools, queue.stalled
         return self.accounts.get(key) or self.accounts.setdefault(key, Account())
 
     def tick(self) -> None:
@@ -234,22 +228,6 @@ class Room:
         well = (it for it in self.productions if it.stops and not it.queue.stalled)
         well = (it for it in well if not self.is_backed_up(it, 1 / 2))
         self._quickest = min(well, key=self._run_s, default=None)
-        if self._starved and self._context.now - self._starved[2] > 2 * self._scale.tick_s:
-            self._starved = None
-        self._give_up_reserves()
-
-    def _give_up_reserves(self) -> None:
-        """If the others have drained for two ticks and a task still cannot open, its room is not
-        kept for a while. The while doubles, since each try idles the drives.
-        """
-        now, cap, before = self._context.now, self._scale.cap_bytes, self._drained_for
-        self._unreserved = {need: until for need, until in self._unreserved.items() if until > now}
-        is_drained = self._working_bytes + self._books.unready_bytes <= FEED * cap
-        wide = (it for it, its in self._reserves.items() if its > FEED * cap and is_drained)
-        self._drained_for = [need for need in wide if need.refusal and not need.has_opened]
-        for need in (need for need in self._drained_for if need in before):
-            self._unreserved[need] = now + max(now - need.since, self._scale.hour_s)
-            self._starved = None
 
     def _run_s(self, need: Need) -> float:
         """Return how long the campaign's tasks run, as far as is known."""
@@ -305,22 +283,36 @@ class Room:
 
     def _space_for(self, need: Need) -> float:
         """The guard's headroom is its least over all turns, so a request asks it for each file."""
-        free_bytes, guard = self.free_bytes - self.kept_from(need), self._guarded.guard
+        free_bytes, guard = self.free_bytes - self.lanes.kept_from(need), self._guarded.guard
         is_narrow = self.line.width_bytes < NARROW * self._scale.cap_bytes
         if guard and need.linked and is_narrow and not need.is_request:
             free_bytes = min(free_bytes, guard.headroom_bytes(free_bytes / 2))
-        return free_bytes if need.is_request else self._window_left(need, free_bytes)
+        if need.is_request:
+            return min(free_bytes, self._left_for(need))
+        return min(free_bytes, self._window_left(need, free_bytes + self.lanes.door_bytes))
+
+    def _left_for(self, request: Need) -> float:
+        """Return what its party's requests may yet open, since any of them may fail.
+
+        Paused or workerless requests say little of a request that can run, so that has more room.
+        """
+        party, cap = request.party, self._scale.cap_bytes
+        left_bytes = LADEN_ALONE * cap - party.open_bytes
+        if not self.productions:
+            return left_bytes
+        excused_bytes = 0 if request.queue.stalled else party.stalled_bytes
+        return min(left_bytes, LADEN * cap - party.open_bytes + excused_bytes)
 
     def _waiting_bytes(self, need: Need) -> float:
         """Return the account's backlog. A stalled campaign's pins and debts stand idle too."""
         idle_bytes = need.unready_bytes + need.pinned_bytes if need.queue.stalled else 0
-        return self._account(need).backlog_bytes + idle_bytes
+        return self._backlog_of(need) + idle_bytes
 
-    def _account(self, need: Need) -> Account:
+    def _backlog_of(self, need: Need) -> float:
         """A request that holds no room is not weighed, and may have stalled since it came."""
         if need.is_request and need not in self.busy:
             need.account = self.account_of(need)
-        return need.account
+        return max(need.account.backlog_bytes, need.backlog_bytes - need.queue.held_bytes)
 
     def _holds_too_much(self, need: Need) -> bool:
         held_bytes = need.queue.held_bytes
@@ -349,7 +341,7 @@ class Room:
     def is_backed_up(self, need: Need, part: float) -> bool:
         if self._holds_too_much(need):
             return True
-        if not (backlog_bytes := self._account(need).backlog_bytes) or self._may_prefetch(need):
+        if not (backlog_bytes := self._backlog_of(need)) or self._may_prefetch(need):
             return False
         return backlog_bytes > part * self._backlog_limit(need) or need.queue.listed > MAX_READY
 
@@ -357,6 +349,8 @@ class Room:
         """Return whether there is ample room for a campaign whose workers come and go, or for all
         that the campaign lacks while tape has no other use.
         """
+        if need.queue.campaign.facts.on_hold:
+            return False
         is_well = not (need.queue.failing or need.queue.campaign.facts.paused)
         if need.backlog_bytes < need.stock_bytes and is_well:
             idle_bytes = self._books.pinned_bytes + self.backlog_bytes + need.unready_bytes
@@ -367,24 +361,22 @@ class Room:
         most = LADEN if need.is_request else PREFETCH
         return self.free_bytes - need.unread_bytes >= (1 - most) * self._scale.cap_bytes
 
-    def is_laden(self, need: Need) -> bool:
-        """Return whether it is a request of a party whose sick requests hold all that they may.
+    def is_at_limit(self, need: Need) -> bool:
+        """Return whether it is a request of a party that has all open that it may."""
+        return need.is_request and self._left_for(need) <= 0
 
-        Paused or workerless requests say little of a request that can run, so that has more room.
-        """
-        party, cap = need.party, self._scale.cap_bytes
-        if not (need.is_request and party.idle_bytes > LADEN * cap):
-            return False
-        is_like = need.queue.standing or party.failed_bytes > LADEN * cap
-        return (is_like and bool(self.productions)) or party.idle_bytes > LADEN_ALONE * cap
+    def is_laden(self, need: Need) -> bool:
+        """Return whether that is so, and chiefly for requests that wait for more than a slot."""
+        return self.is_at_limit(need) and 2 * need.party.idle_bytes > need.party.open_bytes
 
     def standing_kin(self, need: Need) -> Iterator[Need]:
-        """Yield the requests of its party that are stalled or held."""
+        """Yield those requests of its party."""
         kin = (it for it in self.busy if it.party is need.party and it.is_request and it.is_live)
-        return (it for it in kin if it.queue.standing and it is not need)
+        kin = (it for it in kin if it is not need and it.backlog_bytes)
+        return (it for it in kin if self._is_kept_back(it) or _waits_for_more(it.queue))
 
     def is_full(self, need: Need, part: float) -> bool:
-        if self.is_laden(need):
+        if self.is_at_limit(need):
             return True
         if not (need.backlog_bytes or need.has_opened):
             return need.is_request and self.is_backed_up(need, part)
@@ -403,7 +395,7 @@ class Room:
         return (
             pinned + size <= (EARLY if self.has_requests() else EARLY_ALONE) * cap
             and self._ahead_bytes() + self.line.width_bytes + size <= IDLE * cap
-            and self.free_bytes - size >= (1 - TOP) * cap
+            and self.free_bytes - size >= self.lanes.kept_from(None)
             and not self._is_closed([file])
             and self._is_granted([file])
         )
@@ -425,8 +417,6 @@ class Room:
         """Return whether all that one campaign could ever leave on disk for the other has room."""
         if need is other:
             return False
-        if need.is_request and self._context.catalog.lends(other.queue.campaign):
-            return True
         if self.is_laden(other) and not need.is_request:
             return False
         cap, pinned = self._scale.cap_bytes, self._books.pinned_bytes
@@ -583,43 +573,61 @@ class Room:
         queues = (it.queue for file in files for it in self._books.claimants(file).owners)
         return any(queue.failing or queue.campaign.facts.paused for queue in queues)
 
-    def _lacks_room(self, need: Need, task: int, size_bytes: int) -> bool:
-        """Room is kept for one campaign at a time that has nothing open. It is not kept from
-        the line's first task, since that may be the only way to free pins.
-        """
+    def _lacks_only_room(self, need: Need, task: int) -> bool:
+        new = self._books.unbooked(need.queue.campaign.inputs(task))
+        return self.may_force(new) and not self.find_sharer(need, new, Welcome())
+
+    def may_use_lane(self, need: Need) -> bool:
+        """Return whether the campaign has nothing open, and so may pass the budgets in its lane."""
+        is_barred = self._holds_too_much(need) or self.is_at_limit(need)
+        return self.lanes.is_empty_for(need) and not is_barred
+
+    def _is_over_budget(self, need: Need, task: int, size_bytes: int) -> bool:
         if need.queue.stalled and size_bytes > self.room_for(need):
             return True
-        free, starved = float(self.free_bytes), self._starved
-        is_head = need.linked and self.head() == (need, task)
-        is_moving = self._working_bytes + self._books.unready_bytes
-        if starved and starved[0] is not need and is_moving and not is_head:
-            free -= starved[1]
-        holds_room = need.has_opened or need.queue.parked
-        if holds_room:  # its first task may take what is kept for others
-            part = 1 if is_head else 1 / 2
-            free = min(free, max(self._space_for(need), part * (free - self.kept_from(need))))
-        if size_bytes <= max(free, 0) and not self.is_full(need, 1):
-            return False
-        its_turn = not starved or starved[0] is need
-        is_starved = not (holds_room or need.queue.stalled or need in self._unreserved)
-        if its_turn and is_starved and free < size_bytes <= self.usable_bytes():
-            self._starved = need, size_bytes, self._context.now
-        return True
+        free = float(self.free_bytes)
+        if need.has_opened or need.queue.parked:  # the budgets leave a first task to the lanes
+            part = 1 if need.linked and self.head() == (need, task) else 1 / 2
+            spare_bytes = part * (free - self.lanes.kept_from(need))
+            free = min(free, max(self._space_for(need), spare_bytes))
+        return size_bytes > max(free, 0) or self.is_full(need, 1)
 
     def refusal(
         self, need: Need, task: int, welcome: Welcome, frees: bool = False
     ) -> Refusal | None:
-        books, size = self._books, self._files.size.item
-        if not (new := books.unbooked(need.queue.campaign.inputs(task))):
+        if not (new := self._books.unbooked(need.queue.campaign.inputs(task))):
             return None
+        found = self._refusal(need, task, new, welcome, frees)
+        if not found or need.has_opened or need.queue.stalled:
+            return found
+        self.lanes.note_refusal(need, new, found.cause)
+        if found != (Cause.ROOM, need) or not (sick := self.lanes.find_sick(need, new)):
+            return found
+        # Its lane may have room for its tasks that share nothing with the sick.
+        sharer = sick if self.may_use_lane(need) else self.find_sharer(need, new, welcome)
+        return Refusal(Cause.SHARER, sharer) if sharer else found
+
+    def _leaves_the_lanes(self, need: Need, task: int, new: list[int]) -> bool:
+        if self.lanes.admits(need, task, new, self.free_bytes):
+            return True
+        return self._is_first(need, task) and self.lanes.admits_first(need, new, self.free_bytes)
+
+    def _refusal(
+        self, need: Need, task: int, new: list[int], welcome: Welcome, frees: bool
+    ) -> Refusal | None:
+        books, size = self._books, self._files.size.item
         if self._is_closed(new) or self._finds_no_gap(need, new):
             return Refusal(Cause.LIBRARY, need)
-        if self._lacks_room(need, task, sum(map(size, new))) or self._awaits_backlogs(new):
+        is_idle = not need.has_opened
+        is_in_lane = is_idle and self.lanes.has_room_for(need, task, new, self.free_bytes)
+        is_in_lane = is_in_lane and self.may_use_lane(need)
+        is_short = not is_in_lane and self._is_over_budget(need, task, sum(map(size, new)))
+        if is_short or not self._leaves_the_lanes(need, task, new) or self._awaits_backlogs(new):
             return Refusal(Cause.ROOM, need)
         if other := self.find_sharer(need, new, welcome):
             return Refusal(Cause.SHARER, other)
         pins = [f for f in new if sum(books.claimants(f).waiting.values()) > need.linked]
-        if pins and self.head() != (need, task):
+        if pins and not is_in_lane and self.head() != (need, task):
             if not need.is_request and (other := self._find_full(need, pins)):
                 return Refusal(Cause.SHARER if self.lags(other, need) else Cause.ROOM, other)
             if not frees and (other := self._find_clogged(need, task, new)):
@@ -663,11 +671,34 @@ class Room:
         if books.loans and not sponsor.is_request:
             for file in need.queue.campaign.inputs(task):
                 books.end_loan(file)
+        self.lanes.book(need, task)
         books.open(need, task, sponsor, as_guest=as_guest)
-        self.free_bytes -= books.owed_bytes - before_bytes
+        self.charge(need, books.owed_bytes - before_bytes)
         self.busy[need] = None
-        if self._starved and self._starved[0] is need:
-            self._starved = None
+        if self.free_bytes < books.lanes.unused_bytes and self._is_first(need, task):
+            self.lanes.settle(need)
+
+    def _is_first(self, need: Need, task: int) -> bool:
+        """Return whether it is the line's first unfinished task, and can run."""
+        guard = self._guarded.guard if need.linked and not need.queue.stalled else None
+        return bool(guard and guard.first_task() == (need.queue.campaign, task))
+
+    def charge(self, need: Need, size_bytes: int) -> None:
+        """So much has been booked for the campaign since the step began."""
+        self.free_bytes -= size_bytes
+        need.party.open_bytes += size_bytes * need.is_request
+
+    def may_rescue(self, need: Need, task: int) -> bool:
+        """Return whether a task may open past the budgets, now that nothing moves.
+
+        No campaign can use its lane then. So the task may take the lanes' room, and the door's,
+        unless that would add to what its campaign or party keeps idle.
+        """
+        new = self._books.unbooked(need.queue.campaign.inputs(task))
+        idle_bytes = need.party.idle_bytes if need.is_request else need.queue.held_bytes
+        if idle_bytes and not self.lanes.admits(need, task, new, self.free_bytes):
+            return False
+        return not self.is_at_limit(need) and self._lacks_only_room(need, task)
 
     def may_force(self, files: Sequence[int]) -> bool:
         """Return whether these files may be booked past all limits but the proof's."""
@@ -717,6 +748,18 @@ class Room:
         else:
             first = need.order.first_unpassed(need.marks) if need.order else None
         return (first[0], need, first[1]) if first else None
+
+
+def _waits_for_more(queue: TaskQueue) -> float:
+    """Return about what its held and resting tasks pin."""
+    return queue.held_bytes + queue.resting_bytes * queue.distinct
+
+
+def _unweighed_bytes(queue: TaskQueue) -> float:
+    """Return about what tasks pin that have just failed, and are in no backlog yet."""
+    is_new = queue.held and not queue.held_bytes
+    held = queue.campaign.facts.counts[TaskState.HELD] if is_new else 0
+    return (held + min(len(queue.parked), BREAKER_TASKS) * (not queue.failing)) * queue.task_bytes
 
 
 def request_bytes(context: Context, priority: int) -> float:

@@ -63,6 +63,7 @@ class Roster:
             self._turns.remove(need)
             self._turns.levels -= Counter([need.priority])
             need.party.campaigns -= 1
+            self._room.lanes.forget(need)
             self._unindexed.pop(need, None)
             self._classify(need, is_request=True)
 
@@ -122,6 +123,7 @@ class Roster:
             if not need.is_request:
                 self._balance.review()
         else:
+            room.lanes.note(need)
             self._turns.wake(need)
 
     def _classify(self, need: Need, is_request: bool) -> None:
@@ -170,6 +172,7 @@ class Roster:
             books.callers[cartridge][need] = None
             books.news[cartridge] += 1
         self._routes.lay(need)
+        self._room.lanes.note(need)
         if is_first:
             need.declared = None
             self._room.epoch += not need.is_request

@@ -15,9 +15,10 @@ from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.balance import Balance
 from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.index import FEW_TASKS
+from carousel.core.recall.steering.line import first_of
 from carousel.core.recall.steering.needs import Need, Refusal, Standing
 from carousel.core.recall.steering.reading import ERRAND, Reading, Turn
-from carousel.core.recall.steering.room import Room
+from carousel.core.recall.steering.room import Room, Welcome
 from carousel.core.recall.steering.scale import Scale
 from carousel.core.recall.steering.turns import Turns
 from carousel.protocol.travel import hop_s
@@ -85,6 +86,8 @@ class Routes:
         if isinstance(found, Turn):
             return found
         need.refusal = found or need.refusal
+        if found and self._room.may_use_lane(need) and (first := first_of(need)):
+            self._room.try_open(need, first[1], need, Welcome())  # a chain's lane takes no other
         is_out_of_turn = found and found.cause in (Cause.PINS, Cause.TURN)
         if found and is_out_of_turn and not any(may_have(need, it) for it in need.owed):
             self._room.follow_line(need, found)
@@ -98,7 +101,8 @@ class Routes:
         """A stop at which a sharer is in the way goes to the route's end."""
         if not (route := need.routes.get(library)) or (self.awaits_line and not need.is_request):
             return None
-        if (need.has_opened or need.backlog_bytes) and not self._reading.may_sweep(need):
+        holds_room = (need.has_opened or need.backlog_bytes) and not self._room.may_use_lane(need)
+        if holds_room and not self._reading.may_sweep(need):
             while need.is_request and route and not self._books.waiting_at(need, route[0]):
                 route.popleft()  # others have read its files there
             return Refusal(Cause.ROOM, need) if route else None

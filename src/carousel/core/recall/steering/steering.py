@@ -78,7 +78,7 @@ class Steering(Guarded):
         )
         self.slots = Slots(context, queues, (books, turns), scale)
         self._relief = Relief(context, media, books, room, scale)
-        self._evictions = Evictions(context, (buffer, queues), (books, room, shares), self)
+        self._evictions = Evictions(context, (buffer, queues), (books, room, shares), self, scale)
         self._probe_reads = ProbeReads(self._files, books, room, scale)
         self._retries = Retries(context, buffer, visits, media)
         books.wants_a_drive = self._wants_a_drive
@@ -98,6 +98,8 @@ class Steering(Guarded):
         self._half_read: Iterator[tuple[Need, int]] | None = None  # an earlier leader's, to open
         self._rescued: object = None  # how things stood when the way out was last sought
         self._held_up: tuple[object, list[Need]] = None, []  # the line's first task then; by whom
+        self._first: tuple[object, float] = None, 0  # the line's first task, and since when
+        self._short_of_room = frozenset[int]()
         self._to_wake: dict[Need, None] = {}
         self._wants_a_plan = False
         self.awaits_line: Callable[[], bool] = lambda: False
@@ -184,6 +186,7 @@ class Steering(Guarded):
         for need in self.books.linked:
             need.order = line.order_of(need)
         self.room.forget_head()
+        self.room.lanes.follow(line.chains)
         for need in self.room.productions if line.rank or was_ranked else ():
             self._routes.lay(need)
 
@@ -214,18 +217,6 @@ class Steering(Guarded):
 
     def wants_a_plan(self) -> bool:
         return self._wants_a_plan
-
-    def largest_unread_bytes(self) -> int:
-        largest_bytes = 0
-        for need in self.books.needs.values():
-            campaign = need.queue.campaign
-            if self._files.largest_bytes > largest_bytes:
-                files = campaign.claimed_inputs()
-                unread = ~self._buffer.counted[files]
-                largest_bytes = int(
-                    self._files.size[files].max(initial=largest_bytes, where=unread)
-                )
-        return largest_bytes
 
     def cartridges_left(self, queue: TaskQueue) -> set[int] | None:
         need, campaign = self.books.needs.get(queue.id), queue.campaign
@@ -287,7 +278,7 @@ class Steering(Guarded):
     def released_all(self, files: Ints) -> None:
         if self.guard:
             self.guard.forget_unclaimed()
-        self.books.forget_unclaimed()
+        self.books.forget_unclaimed(files)
 
     def _wants_a_drive(self, need: Need, cartridge: int) -> None:
         has_ticket = self._libraries.of(cartridge) in need.tickets
@@ -298,9 +289,6 @@ class Steering(Guarded):
 
     def advance(self, *, workers_known: bool) -> None:
         knows_backlogs = workers_known and (self._knows_backlogs or not self._queues.searching)
-        if knows_backlogs != self._knows_backlogs:  # the last tick's figures lack them
-            self._is_dirty, self._tick_at = True, -np.inf
-        self._knows_backlogs = knows_backlogs
         buffer, visits, books = self._buffer, self._visits, self.books
         if books.has_put_off_a_folder:
             self.reconsider()
@@ -320,6 +308,11 @@ class Steering(Guarded):
             return
         self.roster.advance()
         self._recount()
+        knows_backlogs &= self.room.lanes.are_laid or not self.roster.busy
+        if knows_backlogs != self._knows_backlogs:  # the last tick's figures lack them
+            self._is_dirty, self._tick_at = True, -np.inf
+        self._knows_backlogs = knows_backlogs
+        self.room.lanes.settle()
         if visits.changed:
             self.visitors.follow_the_visits()
         if self.may_read and (books.needs or visits.open or self._media.failing.entries):
@@ -394,7 +387,7 @@ class Steering(Guarded):
             self._note_shrunk()
             self._routes.awaits_line = self.awaits_line()
             self._weigh_steps(is_tick)
-            self.room.begin_step(knows_backlogs=self._knows_backlogs)
+            self.room.begin_step(knows_backlogs=self._knows_backlogs, is_tick=is_tick)
             if is_dirty:
                 self._drop_stalled_debts()
             self._pack()
@@ -433,7 +426,10 @@ class Steering(Guarded):
         return [need for need in needs if need and self._probe_reads.is_wanted_by(need)]
 
     def _order_failing(self, visit: Visit, files: list[int]) -> list[Read]:
-        reads = self._orders.order_failing(visit, files)
+        room, before_bytes = self.room, self.books.free_bytes
+        spare_bytes = room.free_bytes - room.lanes.kept_from(None)
+        reads = self._orders.order_failing(visit, files, spare_bytes)
+        room.free_bytes -= before_bytes - self.books.free_bytes
         if reads:
             self.books.unsure += self.books.turned_up(np.array([it.file for it in reads], np.int32))
         return reads
@@ -519,6 +515,7 @@ class Steering(Guarded):
         self._evictions.tick()
         self._drop_stalled_debts()
         self._relief.tick()
+        self._note_short_of_room()
         self.slots.share()
         if not self.books.unready_bytes and (head := room.head()):
             room.try_open(*head, head[0], Welcome())
@@ -587,17 +584,10 @@ class Steering(Guarded):
             self._wants_a_plan |= bool(self.guard)  # which may still count those files
         self.room.begin_step(knows_backlogs=self._knows_backlogs)
         for need, task in self._sure_tasks():
-            inputs = need.queue.campaign.inputs(task)
-            fits = self._has_room_for(books.unbooked(inputs))
-            sharer = self.room.find_sharer(need, books.unbooked(inputs), Welcome())
-            is_barred = sharer or self.room.is_laden(need)
-            if (
-                need.mark_at[task] == WAITING
-                and fits
-                and not is_barred
-                and self.room.may_force(inputs)
-            ):
+            fits = self._has_room_for(books.unbooked(need.queue.campaign.inputs(task)))
+            if need.mark_at[task] == WAITING and fits and self.room.may_rescue(need, task):
                 self.room.open(need, task, need, as_guest=False)
+                self.room.lanes.settle(need)
                 self._context.wake(now)
                 return
         self._half_read = None  # a sweep stops at its first refusal, so those are tried again
@@ -623,6 +613,26 @@ class Steering(Guarded):
                 found = [sharer, *(it for it in others if room.is_backed_up(it, 1 / 2))]
                 self._context.wake(self._context.now)
         self._held_up = first, found
+
+    def _note_short_of_room(self) -> None:
+        """A lane is of no use while the guard keeps its room for a task that does not fit."""
+        room, now, first = self.room, self._context.now, self.guard and self.guard.first_task()
+        if first != self._first[0]:
+            self._first = first, now
+        self._short_of_room = frozenset()
+        head = self.books.needs.get(first[0].id) if first else None
+        if not (first and head and head.linked and head.mark_at[first[1]] == WAITING):
+            return
+        if now < self._first[1] + self.scale.hour_s:
+            return
+        idle = (it for it in self.books.linked if not (it.has_opened or it.queue.stalled))
+        refused = (it for it in idle if it is not head and it.refusal == (Cause.TURN, it))
+        if able := {it for it in refused if room.lanes.would_cover(it, room.free_bytes)}:
+            self._short_of_room = frozenset(it.queue.id for it in self.books.linked.keys() - able)
+
+    def short_of_room(self) -> frozenset[int]:
+        is_current = self.guard and self._first[0] == self.guard.first_task()
+        return self._short_of_room if is_current else frozenset()
 
     def sharers_in_the_way(self) -> list[TaskQueue]:
         first, needs = self._held_up
