@@ -1244,3 +1244,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [register-revives-deleted-replicas](register-revives-deleted-replicas.md) | `register` entered again what Rucio had deleted, and one lost file stopped it |
 | [registered-address-leads-nowhere](registered-address-leads-nowhere.md) | A file with `=`, `+` or a space was registered at a path that does not exist |
 | [rucio-loses-replicas-at-a-former-place](rucio-loses-replicas-at-a-former-place.md) | `register` gave the replicas at a former place to the reaper |
+| [fetch-overwrites-the-archive](fetch-overwrites-the-archive.md) | `outputs --fetch` overwrote the archive |
+| [overwrite-removes-saved-last-version](overwrite-removes-saved-last-version.md) | `--fetch --overwrite` removed the only copy of a last version |
+| [lease-commits-empty-output](lease-commits-empty-output.md) | A lease committed an output with no byte |
+| [send-through-link-takes-another-file](send-through-link-takes-another-file.md) | `send` took another file through a linked folder |
+| [second-header-in-other-case-swaps-columns](second-header-in-other-case-swaps-columns.md) | A second header in another case swapped columns |

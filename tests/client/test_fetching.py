@@ -174,3 +174,39 @@ def test_each_file_and_folder_is_flushed_and_the_files_read_back(
     monkeypatch.setattr(os, "fsync", fsync)
     assert carousel.client.fetch(made, tmp_path).failed == 1
     assert flushed >= {tmp_path, tmp_path / "1", tmp_path / "1/out"}
+
+
+@pytest.mark.parametrize("how", ["the folder", "a file's path", "a link on its way"])
+def test_nothing_is_fetched_into_the_archive(carousel, made, tmp_path, monkeypatch, how):
+    (archive := tmp_path / "raw").mkdir()
+    (tmp_path / "link").symlink_to(archive)
+    monkeypatch.setattr(type(carousel.client.site.cluster), "archives", [archive])
+    folder, start = (archive, "") if how == "the folder" else (tmp_path, "raw/")
+    path = ("link/" if "link" in how else start) + "{task}/{file}"
+    with pytest.raises(BadInput, match="in the archive"):
+        carousel.client.fetch(made, folder, path, overwrite=True)
+    assert not any(archive.iterdir())
+
+
+def test_an_old_version_is_removed_only_once_its_successor_has_come(
+    carousel, tmp_path, monkeypatch
+):
+    carousel("submit", carousel.campaign("last", ["echo", "old", ">", "old"], RAW), "--wait")
+    carousel.client.fetch("last", tmp_path)
+    carousel(
+        "redo", "last", "--name", "good", "--task", 0, "--yes", "--", "echo", "new", ">", "new"
+    )
+    carousel("wait", "good")
+    carousel("redo", "last", "--name", "never", "--task", 1, "--yes", "--", "sleep", 1_000)
+    carousel("cancel", "never", "--yes")
+
+    async def away(*_):
+        raise Unavailable("no node answers")
+
+    with monkeypatch.context() as meanwhile:
+        meanwhile.setattr(StorageClient, "save_output", away)
+        assert carousel.client.fetch("last", tmp_path, overwrite=True).failed == 1
+    assert len(list(tmp_path.glob("*/old"))) == FILES
+    done = carousel.client.fetch("last", tmp_path, overwrite=True)
+    assert (done.removed, done.superseded, done.unreplaced) == (1, 1, 1)
+    assert [it.name for task in "01" for it in (tmp_path / task).iterdir()] == ["new", "old"]

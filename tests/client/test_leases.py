@@ -201,6 +201,17 @@ def test_a_lease_of_several_inputs_cannot_commit_after_taking_only_the_first(car
     assert carousel.engine.campaign("two-inputs").committed == 1
 
 
+def test_a_lease_whose_files_have_no_byte_fails(carousel):
+    submit(carousel, "no-byte", "retries = 0")
+    with carousel.engine.leases("no-byte") as leases:
+        (lease,) = take(leases, 1)
+        (lease.output / "hits").touch()
+        with pytest.raises(BadInput, match="allow_empty_output"):
+            lease.commit()
+    assert carousel.engine.campaign("no-byte").committed == 0
+    carousel("cancel", "no-byte", "--yes")
+
+
 def test_a_tables_dataset_is_the_leases_and_no_step_mixes_two(carousel):
     name = carousel.engine.inventory(InventoryQuery(by="file"))["file"][0]
     table = f"task,file,dataset\na,{name},signal\nb,{name},background\n"

@@ -39,9 +39,10 @@ def test_a_comment_with_an_open_quote_swallows_no_row(saved, comment):
         inventory.read(saved("i.csv", f"{HEAD}/a,T1,1,10\n{comment}\n/b,T1,2,10\n"))
 
 
-def test_a_second_header_with_other_columns_is_refused(saved):
+@pytest.mark.parametrize("spelt", [str, str.title])
+def test_a_second_header_with_other_columns_is_refused(saved, spelt):
     first = "file,cartridge,order,size,dataset,owner\n/a,T1,1,10,run42,ann\n"
-    second = "file,cartridge,order,size,owner,dataset\n/b,T1,2,10,ann,run42\n"
+    second = spelt("file,cartridge,order,size,owner,dataset") + "\n/b,T1,2,10,ann,run42\n"
     with pytest.raises(BadInput, match="line 3: this header has other columns"):
         inventory.read(saved("i.csv", first + second))
 

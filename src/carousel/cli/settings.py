@@ -1,12 +1,12 @@
 """The options of `amend` that say how a campaign's attempts are run and judged."""
 
-import os
 from typing import Annotated, Any
 
 import msgspec
 import typer
 
 from carousel.common import units
+from carousel.common.files import absolute
 from carousel.errors import BadInput
 from carousel.protocol import commands, template
 from carousel.protocol.commands import SettingsChange
@@ -108,7 +108,7 @@ def _image(text: Text) -> str | None:
         raise BadInput("--container is empty: to run with no image, give `none`")
     if text is None or "://" in text:
         return text
-    return "" if text == "none" else os.path.abspath(os.path.expanduser(text))
+    return "" if text == "none" else absolute(text)
 
 
 def _words(text: Text, empty: str) -> list[str] | None:

@@ -672,7 +672,7 @@ class AsyncClient(Requests):
         Files of outputs that have since been superseded go with `overwrite`: see `superseded`.
         With `unreplaced`, copy instead the last superseded output of each task with no valid one.
         """
-        from carousel.client.fetching import Fetch, Layout
+        from carousel.client.fetching import Fetch, Layout, Stale
 
         fetch = Fetch(layout := Layout(campaign, Path(folder), path), overwrite)
         status = await self.status(CampaignQuery(names=[campaign]))
@@ -685,9 +685,10 @@ class AsyncClient(Requests):
         async with (
             self._downloaded(part("committed")) as manifest,
             self._downloaded(roots("superseded")) as superseded,
+            self._downloaded(roots("unreplaced")) as last,
             self._downloaded(roots("committed")) if root else nullcontext(manifest) as valid,
         ):
-            stale = valid, root or campaign, superseded
+            stale = Stale(root or campaign, valid, superseded, last)
             return await fetch.run(self.site, self.role, status.storage, manifest, stale, watch)
 
     async def link(
@@ -711,6 +712,7 @@ class AsyncClient(Requests):
             if root
             else nullcontext() as roots,
         ):
+            await asyncio.to_thread(layout.check, self.site, books)
             return await asyncio.to_thread(
                 links.link, layout, books, places, detail.manifests, roots
             )

@@ -11,10 +11,11 @@ from dataclasses import dataclass
 from functools import partial
 from itertools import chain, islice, takewhile
 from pathlib import Path, PurePosixPath
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow.parquet as pq
 
+from carousel import own_files
 from carousel.client import fetch_processes
 from carousel.client.answers import Fetched
 from carousel.client.fetch_processes import Part
@@ -88,9 +89,12 @@ class Layout:
             for name in map(files.in_utf8, names)
         ]
 
-    def refuse_clashes(self, manifest: Path) -> None:
-        """One file may not be where another needs a folder, either."""
+    def check(self, site: Site, manifest: Path) -> set[str]:
+        """Return the files' paths, unless one may not be written or two clash. One file may not be
+        where another needs a folder, either.
+        """
         owners: dict[str, str] = {}
+        folders: list[Path] = []
 
         def claim(path: str, task: str) -> None:
             if path in owners:
@@ -103,9 +107,12 @@ class Layout:
         for row in rows_of(manifest):
             for path in map(str, self.paths(row)):
                 claim(path, row["task"])
+            folders += self.tree(row)[0]
+        own_files.require_writable(site, chain([f"{self.folder}/"], owners, folders))
         for folder, task in {os.path.dirname(path): task for path, task in owners.items()}.items():
             for needed in filter(owners.__contains__, map(str, (folder, *Path(folder).parents))):
                 claim(needed, task)
+        return set(owners)
 
     def remove(self, path: Path) -> None:
         """Remove a file or an empty folder, and each folder that this leaves empty."""
@@ -113,6 +120,15 @@ class Layout:
         with contextlib.suppress(OSError):
             for folder in path.relative_to(self.folder).parents[:-1]:
                 (self.folder / folder).rmdir()
+
+
+class Stale(NamedTuple):
+    """What it takes to find the files of superseded outputs. The manifests are the root's."""
+
+    root: str
+    valid: Path
+    superseded: Path
+    unreplaced: Path  # the last versions of tasks that have no valid one
 
 
 class Fetch:
@@ -128,25 +144,32 @@ class Fetch:
         role: Credential,
         nodes: Sequence[NodeStatus],
         manifest: Path,
-        stale: tuple[Path, str, Path] | None,
+        stale: Stale | None,
         watch: Callable[[Fetched], object],
     ) -> Fetched:
-        """`stale` is for finding superseded files: the manifest of the root, which has the outputs
-        of all its redos, that root's name, and the manifest of the superseded outputs.
-        """
         if role == "viewer":
             raise Forbidden("fetching outputs needs a named token, or the operator's")
-        if any(self._folder.resolve().is_relative_to(it.resolve()) for it in site.own_paths):
-            raise BadInput(f"{self._folder} is among the cluster's own files: name another folder")
-        self._layout.refuse_clashes(manifest)
+        new = self._layout.check(site, manifest)
         files.make_folder(self._folder)
-        if stale:
-            await waits.in_thread(lambda: self._deal_with_superseded(*stale))
+        old = await waits.in_thread(partial(self._superseded, stale)) if stale else []
+        waiting = old
+        if self._overwrite:
+            own_files.require_writable(site, old)
+            waiting = await waits.in_thread(partial(self._make_way, old, new))
+        del new
         count = fetch_processes.count_for(pq.read_metadata(manifest).num_rows)
         copy = partial(Fetch(self._layout, self._overwrite)._copy, site, role, nodes, manifest)
         parts: list[Part] = [partial(copy, slice(n, None, count)) for n in range(count)]
         result = fetch_processes.added([self._result, await fetch_processes.run(parts, watch)])
         del result.problems[MAX_PROBLEMS:]
+        if self._overwrite and not result.failed:  # an old version goes only after its successor
+            await waits.in_thread(lambda: list(map(self._layout.remove, waiting)))
+            waiting = []
+        result.removed, result.superseded = (
+            len(old) - len(waiting),
+            result.superseded + len(waiting),
+        )
+        result.superseded_paths += map(str, waiting[:MAX_PROBLEMS])
         return result
 
     async def _copy(
@@ -214,20 +237,38 @@ class Fetch:
                 listed = list(folders)
                 list(threads.map(_sync_each, (listed[at::AT_ONCE] for at in range(AT_ONCE))))
 
-    def _deal_with_superseded(self, valid: Path, root: str, superseded: Path) -> None:
-        """Only a file that still has a superseded output's content is ever taken for one."""
+    def _make_way(self, old: list[Path], new: set[str]) -> list[Path]:
+        """Remove what is in a new file's way, and return what no new file will replace."""
+        paths = set(map(Path, new)) if old else set()
+        folders, others = {folder for path in paths for folder in path.parents}, []
+        for path in old:
+            if path in paths and path.is_file():
+                continue
+            if path in folders or path in paths or not paths.isdisjoint(path.parents):
+                self._layout.remove(path)
+            else:
+                others.append(path)
+        return others
+
+    def _superseded(self, stale: Stale) -> list[Path]:
+        """Return the files and empty folders of superseded outputs that have a successor. Only a
+        file that still has such an output's content is ever taken for one.
+        """
+        last = {row["attempt"] for row in rows_of(stale.unreplaced)}
+        last_versions: defaultdict[Path, set[str]] = defaultdict(set)
         suspects: defaultdict[Path, set[str]] = defaultdict(set)  # with their checksums
         folders, executables = set[Path](), set[Path]()
-        for row in rows_of(superseded):
+        for row in rows_of(stale.superseded):
             for campaign in {self._layout.campaign, row["made_by"]}:
                 for path, file in zip(self._layout.paths(row, campaign), row["files"], strict=True):
                     if path.is_file():
                         suspects[path].add(file["sha256"])
+                        last_versions[path].update([file["sha256"]] * (row["attempt"] in last))
                 empty, runs = self._layout.tree(row, campaign)
                 folders.update(filter(_is_empty_folder, empty))
                 executables.update(path for path in runs if os.access(path, os.X_OK))
-        for row in rows_of(valid) if suspects or folders else ():
-            for campaign in {self._layout.campaign, root, row["made_by"]}:
+        for row in rows_of(stale.valid) if suspects or folders else ():
+            for campaign in {self._layout.campaign, stale.root, row["made_by"]}:
                 for path, file in zip(self._layout.paths(row, campaign), row["files"], strict=True):
                     suspects.get(path, set()).discard(file["sha256"])
                 empty, runs = self._layout.tree(row, campaign)
@@ -235,19 +276,16 @@ class Fetch:
                 for path in (*empty, *self._layout.paths(row, campaign)) if folders else ():
                     folders.difference_update(path.parents)
                 folders.difference_update(empty)
-        stale = [path for path, sums in suspects.items() if sums and sha256_of(path).hex() in sums]
-        stale += sorted(folders)
-        if not self._overwrite:
-            self._result.superseded = len(stale)
-            self._result.superseded_paths = [str(path) for path in stale[:MAX_PROBLEMS]]
-            return
-        for path in executables.intersection(suspects):
+        found = {path: sha256_of(path).hex() for path, sums in suspects.items() if sums}
+        old = [path for path, sha256 in found.items() if sha256 in suspects[path]]
+        kept = [path for path in old if found[path] in last_versions[path]]
+        self._result.superseded = self._result.unreplaced = len(kept)
+        self._result.superseded_paths = [str(path) for path in kept[:MAX_PROBLEMS]]
+        for path in executables.intersection(suspects) if self._overwrite else ():
             if not (suspects[path] or path.is_symlink()):  # its successor has the same bytes
                 with contextlib.suppress(OSError):
                     path.chmod(path.stat().st_mode & ~0o111)
-        for path in stale:
-            self._layout.remove(path)
-        self._result.removed = len(stale)
+        return [*sorted(set(old).difference(kept)), *sorted(folders)]
 
     async def _fetch(self, storage: StorageClient, row: Row, nodes: list[str]) -> None:
         paths = self._layout.paths(row)

@@ -78,6 +78,8 @@ class Lease(WithInputs):
         self._receipt: bytes | None = None
         self._counters = self._tree = ""
         self._rules = job.payload.require
+        has_bytes = any(it.size for it in job.attempt.inputs)
+        self._needs_bytes = has_bytes and not job.payload.allow_empty_output
         self._fault: NoResult | None = None
 
     @property
@@ -168,6 +170,9 @@ class Lease(WithInputs):
         sizes, tree = collect(self.output, [], "")
         names, self._tree = sorted(sizes), tree.encoded()
         if names and self._receipt is None:
+            if self._needs_bytes and not any(sizes.values()):
+                advice = "the output's files have no byte. If that is right, set allow_empty_output"
+                raise NoResult("failed", "empty output", advice)
             return names
         if (self.output / RECEIPT).exists():
             raise NoResult("failed", "two receipts", f"the output has a {RECEIPT} of its own")

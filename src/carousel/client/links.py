@@ -40,7 +40,6 @@ def link(
     links to the family's other files. The manifests at `places` say where each one is.
     If the books are a redo's, `roots` are those of its root, whose outputs keep their links.
     """
-    layout.refuse_clashes(books)
     listed, result = _Listed(places, manifest_folder, layout), Linked()
     others = {row["attempt"] for row in rows_of(roots)} if roots else set()
     wanted: dict[Path, list[str]] = {}  # where each link could lead, the latest delivery first

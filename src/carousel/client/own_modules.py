@@ -17,6 +17,7 @@ from typing import Any
 
 from carousel.client.mapped_task.fingerprints import ABSENT, Expected, Fingerprints
 from carousel.client.mapped_task.reducers import cannot_be_imported, nested_code
+from carousel.common.files import absolute
 from carousel.errors import BadInput
 
 Global = tuple[str, str]  # the name of a module, and a name in it
@@ -26,7 +27,7 @@ def expected(sent: Collection[str | Path], ignored: Collection[str], code: list[
     """`code` has the functions and classes of the pickle. `ignored` names modules or globals.
     Raises BadInput if the task may read a global that cannot be compared.
     """
-    paths = [os.path.abspath(os.path.expanduser(it)) for it in sent]
+    paths = [absolute(it) for it in sent]
     modules, folders = dict(_sent_modules(paths)), [*map(os.path.dirname, paths)]
     found = Expected({}, [*modules], with_subclasses=False)
     digests, names = _reach(Fingerprints(found, folders), modules, ignored, code)

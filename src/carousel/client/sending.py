@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
+from carousel.common.files import absolute
 from carousel.errors import BadInput
 from carousel.protocol import attachments
 from carousel.protocol.commands import CampaignSpec, Sent, SettingsChange
@@ -29,7 +30,7 @@ async def uploaded(settings: S, upload: Callable[[bytes], Awaitable[object]]) ->
 
 def _pack(paths: list[str]) -> tuple[list[bytes], dict[str, Sent]]:
     packed, sent = [], dict[str, Sent]()
-    for path in dict.fromkeys(Path(os.path.abspath(os.path.expanduser(x))) for x in paths):
+    for path in dict.fromkeys(Path(absolute(x)) for x in paths):
         name = os.fsencode(path.name).decode(errors="replace")
         if name in sent:
             raise BadInput(f"two sent files would be {{sent}}/{name}: send their folders")

@@ -232,3 +232,9 @@ def in_memory(name: str) -> int:
     if descriptor < 0:
         raise OSError(number := ctypes.get_errno(), os.strerror(number))
     return descriptor
+
+
+def absolute(path: str | Path) -> str:
+    """Give the path from the root. `..` goes where the kernel takes it, also after a link."""
+    before, up, after = f"{os.path.expanduser(path)}/".rpartition("/../")
+    return os.path.abspath(f"{os.path.realpath(before + up)}/{after}" if up else after)

@@ -13,6 +13,7 @@ import pyarrow as pa
 from msgspec.structs import replace
 
 from carousel.common import units
+from carousel.common.files import absolute
 from carousel.core.catalog.bulk import DATASET, FIELD
 from carousel.errors import BadInput
 from carousel.inputs import companions, listings, rucio, selection, values
@@ -186,7 +187,7 @@ def _read_spec(document: Document) -> CampaignSpec:
         _refuse_variable(document, ("container",), spec.container)
         if "{" in spec.container:
             raise document.error(("container",), "`container` takes no placeholder")
-        spec = replace(spec, container=os.path.abspath(_beside(document, spec.container)))
+        spec = replace(spec, container=absolute(_beside(document, spec.container)))
     return replace(spec, send=[_to_send(document, name) for name in spec.send])
 
 
@@ -247,7 +248,7 @@ def _to_send(document: Document, name: str) -> str:
     if not (name and os.path.exists(path)):
         _refuse_variable(document, ("send",), name)
         raise document.error(("send",), f"there is no file or folder {shown(path)} to send")
-    return os.path.abspath(path)
+    return absolute(path)
 
 
 def _read_words(document: Document, table: dict[str, Any]) -> None:

@@ -222,7 +222,10 @@ def _without_headers(
     source: Source, frame: pl.DataFrame, header: list[str], required: list[int]
 ) -> pl.DataFrame:
     """Joining files with `cat` repeats the header, and any byte-order mark with it."""
-    again = pl.all_horizontal(pl.col(str(p)).eq_missing(header[p].strip()) for p in required)
+    lowered = (
+        pl.col(str(p)).str.to_lowercase().eq_missing(header[p].strip().lower()) for p in required
+    )
+    again = pl.all_horizontal(lowered)
     for *cells, line in frame.filter(again).iter_rows():
         if [plain(cell or "") for cell in cells] != list(map(plain, header)):
             raise source.error(line, "this header has other columns than the first: split the file")
