@@ -1200,6 +1200,12 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [folder-gains-a-file-unseen](folder-gains-a-file-unseen.md) | A redo left out a file that its folder had gained |
 | [folder-table-drops-dataset](folder-table-drops-dataset.md) | A table of folders lost its column `dataset` |
 | [closing-leases-drops-commit](closing-leases-drops-commit.md) | Closing the leases gave up on a commit after 30 s |
+| [get-overwrites-the-archive](get-overwrites-the-archive.md) | `get` wrote into the archive |
+| [get-keeps-corrected-content](get-keeps-corrected-content.md) | `get` and caches kept a file that was corrected back to its first size |
+| [get-of-named-retired-file-exits-0](get-of-named-retired-file-exits-0.md) | `get` passed over a retired file that was named |
+| [map-of-members-or-folders-ignores-list-order](map-of-members-or-folders-ignores-list-order.md) | `map` sorted a list of members or folders |
+| [same-checksum-counts-as-changed](same-checksum-counts-as-changed.md) | A retired file that returned with its checksum outdated its outputs |
+| [retire-turns-a-guess-into-a-place](retire-turns-a-guess-into-a-place.md) | Retiring a file turned its guessed place into a known one |
 | [map-misses-changes](map-misses-changes.md) | `map` missed changes to a sent module |
 | [mention-of-inputs-passes-for-reading](mention-of-inputs-passes-for-reading.md) | A mention of the other inputs passed for reading them |
 | [usual-list-learns-from-cut-inputs](usual-list-learns-from-cut-inputs.md) | The usual list was learned from cut inputs |

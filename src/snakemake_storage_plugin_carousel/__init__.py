@@ -171,6 +171,7 @@ class StorageObject(
         archive = self.archive
         if not self.is_on_tape:
             return _copy(Path(self.query), self.local_path())
+        archive.require_writable(str(self.local_path().absolute()))
         if not archive.expects(self.name):
             ours = (it for it in _inputs_to_come() if it.archive is archive)
             lacking = (it for it in ours if not os.path.lexists(it.local_path()))

@@ -7,13 +7,14 @@ import sys
 import tarfile
 import zipfile
 from pathlib import Path
+from zlib import adler32
 
 import pytest
 
 from carousel.client import Client, file_cache
 from carousel.client.downloads import Download
 from carousel.client.filesystem import CarouselFileSystem
-from carousel.errors import Conflict, Unavailable
+from carousel.errors import BadInput, Conflict, Unavailable
 from tests.support.batch_systems import users_python
 from tests.support.clusters import Shell
 
@@ -201,3 +202,44 @@ def test_a_map_groups_files_in_the_order_of_its_list(carousel):
     files = [f"/listed/{n}" for n in (3, 0, 2, 1)]
     job = carousel.client.map(lambda *its: [it.name for it in its], files=files, files_per_task=2)
     assert job.results(progress=False) == [["3", "0"], ["2", "1"]]
+
+
+def test_a_map_keeps_the_order_of_members_and_folders_and_drops_none(carousel):
+    add(carousel, {f"/days/{n}/x": str(n) for n in (8, 9, 10)} | {"/days/8/shared": ""})
+    with tarfile.open(carousel.folder / "raw/days.tar", "w") as tar:
+        for n in 8, 9, 10:
+            tar.add(__file__, str(n))
+    add(carousel, {})
+    carousel("inventory", "index", "/days.tar")
+    days, client = ["9", "10", "8"], carousel.client
+    for key, top in ("members", "/days.tar"), ("folders", "/days"):
+        names = [f"{top}/{day}" for day in days]
+        assert client.map(lambda it: it.name, **{key: names}).results(progress=False) == days
+        with pytest.raises(BadInput, match="2 times"):
+            client.map(str, **{key: names * 2})
+    with pytest.raises(BadInput, match="would give no result"):
+        client.map(str, files=["/days/8/x", "/days/8/shared"], shared="{input_dir}/shared")
+
+
+@pytest.mark.parametrize("name", ["/raw/first", "/cluster/cluster.toml", "/link/first"])
+def test_no_file_lands_in_the_archive_or_on_the_clusters_own(carousel, name):
+    add(carousel, {name: "other"})
+    if not (link := carousel.folder / "link").exists():
+        link.symlink_to("raw")
+    with pytest.raises(BadInput, match=r"in the archive|the cluster's own files"):
+        carousel.client.get(name, carousel.folder, overwrite=True)
+
+
+def test_a_file_that_returns_with_its_checksum_keeps_its_edition_and_its_guess(carousel, tmp_path):
+    add(carousel, {"/back/0": "same"})
+    (row := tmp_path / "row.csv").write_text(
+        f"file,size,adler32\n/back/0,4,0x{adler32(b'same'):x}\n"
+    )
+    carousel("inventory", "add", row, "--unchanged")
+    job = carousel.client.map(str, files=["/back/0"])
+    job.results(progress=False)
+    (before,) = carousel.client.ls("/back/0", where=False)
+    carousel("inventory", "retire", "/back/0", "--yes")
+    carousel("inventory", "add", row)
+    assert carousel.client.ls("/back/0", where=False) == [before] and before.position is None
+    assert not len(carousel.client.outdated(job.name))

@@ -143,6 +143,14 @@ def test_a_copy_that_the_user_has_edited_is_the_users(snakemake, tmp_path):
     assert snakemake("--forceall") == edited | {"Snakefile": rule, "out": "edited\n"}
 
 
+def test_no_copy_is_put_into_the_archive(cluster, snakemake, tmp_path):
+    rule = 'rule one:\n    input: "reads/a.txt"\n    output: "out"\n    shell: "cp {input} out"\n'
+    write(tmp_path, {"Snakefile": rule})
+    (tmp_path / "reads").symlink_to(cluster.folder / "raw")
+    assert "out" not in snakemake("--keep-storage-local-copies", status=1)
+    assert tree(cluster.folder / "raw") == TAPE
+
+
 def test_a_link_that_an_earlier_release_left_is_not_followed(cluster, tmp_path):
     rule = 'rule one:\n    input: "/reads/a.txt"\n    output: "out"\n    shell: "cp {input} out"\n'
     write(tmp_path, own := {"Snakefile": rule, "mine/a.txt": "mine"})

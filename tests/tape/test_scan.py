@@ -192,7 +192,8 @@ def test_a_plain_folder_goes_from_a_scan_to_outputs_and_grows(tmp_path):
         carousel("outputs", "again", "--fetch", "got", "--path", "{input_dir}/{file}")
         assert " a mount " not in carousel("status")
         carousel("inventory", "list", "--by", "file", "--to", "back.csv")
-        assert not carousel.json("inventory", "correct", "back.csv", "--yes")["changed"]
+        said = carousel("inventory", "correct", "back.csv", "--yes", status=2)
+        assert f"nothing was corrected: no checksum shows new content for {len(contents)}" in said
     got = {it.stem: gzip.decompress(it.read_bytes()) for it in tmp_path.glob("got/*.gz")}
     assert got == contents == {it.name: it.read_bytes() for it in tmp_path.glob("raw/*")}
 

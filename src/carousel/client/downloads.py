@@ -14,7 +14,7 @@ import socket
 import stat
 import time
 import zlib
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
 from io import FileIO
@@ -30,6 +30,7 @@ from carousel.client.own_folder import own_folder
 from carousel.common import files, streams, units
 from carousel.common.eventlog import EventLog
 from carousel.common.waits import first, in_thread
+from carousel.config import Site
 from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, NotFound, Unavailable
 from carousel.inputs import selection
 from carousel.net import native
@@ -100,10 +101,8 @@ class Download:
         site, result = self._client.site, self._result
         if self._role not in ("personal", "operator"):
             raise Forbidden("getting files needs an owner's token, or the operator's")
-        if any(self._folder.resolve().is_relative_to(it.resolve()) for it in site.own_paths):
-            raise BadInput(f"{self._folder} is among the cluster's own files: name another folder")
-        if any(self._folder.resolve().is_relative_to(it) for it in site.cluster.archives):
-            raise BadInput(f"{self._folder} is in the archive, which is only read: name another")
+        paths = (self.path_of(entry.name) for entry in entries)
+        await in_thread(partial(require_writable, site, [f"{self._folder}/{CHECKSUMS}", *paths]))
         result.files, result.bytes = len(entries), sum(entry.size for entry in entries)
         self._wanted = {entry.name: entry for entry in entries}
         for entry, error in await in_thread(partial(self._already_there, entries)):
@@ -311,6 +310,19 @@ class Download:
         self._asked.discard(entry.name)
         if not self._asked:
             self._over.set()
+
+
+def require_writable(site: Site, paths: Iterable[str]) -> None:
+    """Refuse any path in the archive or among the cluster's own files, wherever links lead."""
+    kept = dict.fromkeys(map(str, site.own_paths), "among the cluster's own files")
+    archives = map(os.path.realpath, site.cluster.archives)
+    kept |= dict.fromkeys(archives, "in the archive, which is only read")
+    real_folder = cache(os.path.realpath)
+    for path in paths:
+        folder, name = os.path.split(path)
+        real = f"{real_folder(folder).rstrip('/')}/{name}/"
+        for place in (it for it in kept if real.startswith(f"{it}/")):
+            raise BadInput(f"{path} is {kept[place]}: name another folder")
 
 
 def with_retired(result: Downloaded, retired: list[str], asked: Sequence[str]) -> Downloaded:

@@ -29,6 +29,7 @@ from carousel.client.downloads import (
     local_path,
     noted_checksums,
     progress_line,
+    require_writable,
 )
 from carousel.client.listing import Entry
 from carousel.client.loops import SIGNALS_S, Loop
@@ -108,6 +109,9 @@ class FileCache:
     def is_current(self, entry: Entry, path: str) -> bool:
         """Say whether a file that an earlier run took out of the cache has the entry's bytes."""
         return is_current(path, entry, self._noted(self._home(entry)))
+
+    def require_writable(self, path: str) -> None:
+        require_writable(self._loop.client.site, [path])
 
     def order(self, entries: Iterable[Entry], sign: Path | None = None) -> None:
         """Start one request for those that it does not expect already.

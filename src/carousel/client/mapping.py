@@ -82,16 +82,16 @@ def submit(client: "Client", function: Callable[..., object], keys: dict[str, An
 
 
 def _refuse_repeats(inputs: dict[str, Any]) -> None:
-    """Each name in `files` must give a result. A generator among the `inputs` becomes a list."""
+    """Each input's name must give a result. A generator among the `inputs` becomes a list."""
     names: dict[str, list[str]] = {}
-    for key in ("files", "shared"):
+    for key in ("files", "members", "folders", "shared"):
         if isinstance(inputs.get(key), Iterator):
             inputs[key] = list(inputs[key])
         is_many = isinstance(its := inputs.get(key, []), Iterable) and not isinstance(its, str)
         names[key] = list(map(str, its if is_many else [its]))
-    for name, times in Counter(names["files"]).most_common(1):
-        if times > 1:
-            raise BadInput(f"`files` has {name!r} {times} times, and would give one result")
+        for name, times in Counter(names[key]).most_common(1):
+            if times > 1 and key != "shared":
+                raise BadInput(f"`{key}` has {name!r} {times} times, and would give one result")
     if both := set(names["shared"]).intersection(names["files"]):
         raise BadInput(f"`files` has {min(both)!r}, which is `shared`, and would give no result")
 

@@ -39,7 +39,7 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
             paths = [
                 stack.enter_context(leading.scratch()) for _ in ("added", "moved", "corrected")
             ]
-            work = upload, request, _shape(leading), paths
+            work = upload, request, _shape(leading), paths, leading.catalog.site.differing
             found, scanned = await caller.awaits(
                 leading.ask_archive(rows, preparation.compare_inventory, *work)
             )

@@ -13,7 +13,7 @@ from carousel.config import S3Config
 from carousel.coordinator import tables
 from carousel.coordinator.offload import THREAD_LIMIT_ROWS
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.catalog.records import Patterns
+from carousel.core.catalog.records import Patterns, unpack
 from carousel.errors import NotFound, TooLarge
 from carousel.inputs import comparison, lookup, members, resolve, sample, selection
 from carousel.inputs.archive import Archive, Ids
@@ -27,11 +27,17 @@ from carousel.protocol.sizes import require_small
 
 
 def compare_inventory(
-    archive: Archive, upload: Path, request: InventoryRequest, shape: Shape, paths: list[Path]
+    archive: Archive,
+    upload: Path,
+    request: InventoryRequest,
+    shape: Shape,
+    paths: list[Path],
+    changed: bytes = b"",
 ) -> tuple[InventoryOutcome, tuple[Ids, Ids] | None]:
     """Write each part of `inventory.Changes` that has any files.
 
-    Return the outcome, which has no message yet, and a scan's `Sifted.ids`.
+    Return the outcome, which has no message yet, and a scan's `Sifted.ids`. `changed` is the
+    catalog's set of files that are known to differ from their entries.
     """
     scanned = None
     offered, found = tables.read_upload(upload), InventoryOutcome(changed=False, message="")
@@ -48,6 +54,7 @@ def compare_inventory(
         changes = comparison.retire(archive, offered)
     else:
         changes = comparison.compare(archive, offered, request.verb == "correct", request.unchanged)
+        changes = comparison.sparing_returns(archive, changes, unpack(changed))
     if any(sites) and len(changes.added):
         comparison.refuse_urls(changes.added)
     for table, path in zip(changes, paths, strict=True):

@@ -37,6 +37,22 @@ def compare(
     return changes
 
 
+def sparing_returns(archive: Archive, changes: Changes, differing: Ids) -> Changes:
+    """A retired file that returns with its checksum has its content, unless it is `differing`."""
+    if not len(table := changes.corrected):
+        return changes
+    ids = table["id"].to_numpy()
+    same = ~archive.is_listed(ids) & ~np.isin(ids, differing)
+    same &= table["adler32"].to_numpy() != NO_CHECKSUM
+    for column in "size", "adler32":
+        same &= table[column].to_numpy() == archive.column(column, ids).to_numpy()
+    if not same.any():
+        return changes
+    if "gained" in table.column_names:
+        same, table = same | table["gained"].to_numpy(), table.drop_columns("gained")
+    return changes._replace(corrected=table.append_column("gained", pa.array(same)))
+
+
 def unexplained(offered: pa.Table, changes: Changes) -> list[str]:
     """Return a note on a correction's rows that equal their entries and have no checksum."""
     rows = pl.DataFrame(offered.select(["file", "adler32"]))

@@ -29,8 +29,8 @@ class Found(NamedTuple):
 
 
 def find(rules: Rules, source: Source, rows: pl.DataFrame, archive: Archive, skip: bool) -> Found:
-    """Return the tasks in the order of their names. Unless it may `skip` a folder that has a
-    retired file, that is an error.
+    """Return the tasks in the order of their names, or `as_named`. Unless it may `skip` a folder
+    that has a retired file, that is an error.
     """
     rows = rows.with_columns(_NAME.str.strip_suffix("/")).with_row_index("row")
     starts = values.look(rows["name"].str.extract(r"^([^*?\[]*)").unique()).to_list()
@@ -48,6 +48,9 @@ def find(rules: Rules, source: Source, rows: pl.DataFrame, archive: Archive, ski
     files, retired = files.filter(is_listed), files.filter(~is_listed)
     _refuse_unfit(source, files)
     tasks = files.group_by("folder", maintain_order=True).agg("id", pl.col("line").first())
+    if rules.as_named and rows["name"].is_in(tasks["folder"].implode()).all():
+        named = rows.select(folder="name").unique(maintain_order=True)
+        tasks = named.join(tasks, "folder", maintain_order="left")
     retired = retired.join(tasks, "folder", "semi")
     for pattern in rules.optional_files:
         retired = retired.filter(~_NAME.str.contains(patterns.regex(pattern)))

@@ -409,6 +409,7 @@ class Changes(NamedTuple):
     moved: pa.Table  # the same content
     # Another content, or retired, with the column `retired`. Also those that have gained a
     # checksum, which their staged copies were not checked against: see the column `gained`.
+    # That column also marks a retired file that returns with its content.
     corrected: pa.Table
 
 
@@ -429,7 +430,7 @@ def retire(known: pa.Table, offered: pa.Table) -> Changes:
     if ABSENT in ids:
         raise NotFound(f"the inventory has no file named {shown(names[int(ids.argmin())])}")
     ids = np.unique(ids[listed(known)[ids]])
-    files = pl.DataFrame(known.select(SCHEMA.names).take(ids)).with_columns(id=ids)
+    files = _frame(known.take(ids)).with_columns(id=ids)
     return Changes(SCHEMA.empty_table(), SCHEMA.empty_table(), _with_ids(files, retired=True))
 
 

@@ -259,7 +259,10 @@ def as_tasks(
         refuse_unindexed(unindexed, "narrow the patterns, or submit with --skip-unknown")
     _refuse_shared_by_bundle(index, rules, rows)
     most = min(rules.files_per_task or 1, MAX_INPUTS_PER_TASK - len(rules.shared))
-    starts = pl.int_range(pl.len()).over("bundle") % most == 0
+    if rules.as_named and asked["name"].is_in(rows["file"].implode()).all():
+        named = asked.select(file="name").unique(maintain_order=True)
+        rows = named.join(rows, "file", maintain_order="left")
+    starts = pl.int_range(pl.len()).over(pl.col("bundle").rle_id()) % most == 0
     rows = rows.with_columns(task=(starts.cum_sum() - 1).cast(pl.String))
     lines = pl.concat_str(members.COLUMNS, separator=" ").str.join("\n")
     tasks = rows.group_by("task", maintain_order=True).agg(

@@ -81,6 +81,7 @@ def resolve_parts(parts: Iterator[pa.Table], archive: Archive, skip_unknown: boo
         rows = pl.concat(frames)
         ids, known = _expand(rules, source, rows, archive)
         ids = _as_named(rules, rows.filter(known), archive, ids)
+        _refuse_named_companions(rules, rows["name"], archive)
         missing = rows.filter(~known)
     else:
         ids, rows, missing = _look_up(source, _matched(rules, source, frames, archive), archive)
@@ -413,6 +414,15 @@ def _as_named(rules: Rules, rows: pl.DataFrame, archive: Archive, ids: Ids) -> I
     if ABSENT in (named := archive.rows_of(rows["name"])):
         return grouping.in_order_of_names(ids, archive, by_dataset=False)
     return _first_mentions(named)
+
+
+def _refuse_named_companions(rules: Rules, names: pl.Series, archive: Archive) -> None:
+    """Each whole name of a map must give a result, and another file's shared one gives none."""
+    may_imply = rules.as_named and any(map(companions.depends, rules.shared))
+    if may_imply and rules.kind == "patterns" and ABSENT not in (ids := archive.rows_of(names)):
+        implied = companions.Companions(rules.shared, ids, archive).are_companions(ids)
+        for name in map(shown, names.filter(implied).head(1)):
+            raise BadInput(f"`files` has {name}, which is `shared`, and would give no result")
 
 
 def _groups(rules: Rules) -> bool:

@@ -130,7 +130,8 @@ class FileBatch:
         self.ids = _numbers(table["id"]) if "id" in table.column_names else None
         # One batch retires all its files or none.
         self.retired = "retired" in table.column_names and bool(table["retired"][0].as_py())
-        # The rows of a correction with another content. The others have only gained a checksum.
+        # The rows of a correction with another content. The others have gained a checksum,
+        # or have returned from retirement with theirs.
         self.rewritten: NDArray[np.bool_] | slice = (
             ~_numbers(table["gained"]) if "gained" in table.column_names else slice(None)
         )

@@ -78,6 +78,7 @@ class Files:
         # Attempts numbered below this had a content that has since been corrected.
         self.corrected: NDArray[np.int64] = np.zeros(0, np.int64)
         self.retired: NDArray[np.int32] = np.zeros(0, np.int32)  # ids, in rising order
+        self._before_retiring: dict[int, int] = {}  # by id, any `corrected` that was not 0 then
         # How many tasks claim each file. It follows from the tasks' states and from nothing else.
         self.claims: NDArray[np.int32] = np.zeros(0, np.int32)
         self.claims_at = self.claims.data
@@ -178,6 +179,18 @@ class Files:
         self._place(batch.ids, batch)
         self.datasets = self.datasets.renamed(batch.ids, batch.datasets)
 
+    def _note_editions(self, batch: FileBatch, ids: NDArray[np.int32], floor: int) -> None:
+        """A retired file that returns with its content has the edition that it had before."""
+        if batch.retired:
+            marked = ids[self.corrected[ids] != 0]
+            self._before_retiring.update(
+                zip(marked.tolist(), self.corrected[marked].tolist(), strict=True)
+            )
+        else:
+            back = np.intersect1d(ids, self.retired)
+            self.corrected[back] = [self._before_retiring.pop(it, 0) for it in back.tolist()]
+        self.corrected[ids[batch.rewritten]] = floor
+
     def correct(self, batch: FileBatch, floor: int) -> None:
         self.move(batch)
         ids = np.asarray(batch.ids)
@@ -185,7 +198,7 @@ class Files:
         if self._planned_on and (self.size[ids] != batch.size).any():
             self.size = _copied(self.size)
         self.size[ids], self.floor[ids] = batch.size, floor
-        self.corrected[ids[batch.rewritten]] = floor
+        self._note_editions(batch, ids, floor)
         self.retired = (np.union1d if batch.retired else np.setdiff1d)(self.retired, ids)
         new = batch.size[: 0 if batch.retired else None]
         self.total_bytes += int(new.sum()) - int(old.sum())
