@@ -1214,6 +1214,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [sed-before-head-cuts-its-file](sed-before-head-cuts-its-file.md) | `sed 'w FILE' \| head` committed a cut file |
 | [named-input-is-not-read](named-input-is-not-read.md) | A task named two inputs, read one, and committed |
 | [lost-write-to-kept-file-commits](lost-write-to-kept-file-commits.md) | A lost write to a file that stayed on another disk committed a wrong result |
+| [changed-image-keeps-its-revision](changed-image-keeps-its-revision.md) | An image that was rebuilt at its path mixed two releases in one revision |
 | [numbered-input-is-another-file](numbered-input-is-another-file.md) | A numbered input stood for another kind of file in some tasks |
 | [stage-outlives-its-entry](stage-outlives-its-entry.md) | The site's disk: a stage took effect after its file had left the list |
 | [second-testers-of-trials-and-keep-for](second-testers-of-trials-and-keep-for.md) | What new testers found in trials, Rucio, `map` and `keep_for` |

@@ -101,6 +101,7 @@ class Facts(msgspec.Struct, weakref=True):
     deleted: int = 0  # of the COMMITTED tasks, those whose owner has deleted their outputs
     delivered: int = 0
     failures: int = 0
+    images: dict[int, str] = {}  # by revision: the build of the container, at its first commit
     usual: dict[int, Usual] = {}  # by revision; only format 4 learned these
     # For each time that a list in force was shortened: the committed tasks, and what it dropped.
     doubts: list[tuple[bytes, dict[str, int]]] = []

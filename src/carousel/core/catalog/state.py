@@ -565,6 +565,8 @@ class Catalog:
             campaign = self.campaigns[number]
             self._commit(campaign, results, unclaimed)
             standing.note_commits(self, campaign, results)
+            if campaign.spec.container:
+                campaign.facts.images |= {it.revision: it.image for it in results if it.image}
             if not campaign.facts.counts[0] and campaign.ended:
                 campaign.facts.finished_at = record.at
         has_folders = len(unclaimed) > MAX_INPUTS_PER_TASK * len(record.results)

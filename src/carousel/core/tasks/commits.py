@@ -20,6 +20,11 @@ from carousel.protocol.storage import ROW_BYTES
 from carousel.protocol.worker import Cancel, Ended, Held, Report, Result, Verdicts, WorkerHello
 
 SHA256_BYTES = 32
+OTHER_IMAGE = (
+    "The image on this host is another build than revision {0} has run in, and their outputs must "
+    "not mix. Put the first build back, or make a new revision, as with\n"
+    "  carousel amend {1} --env BUILD={2}"
+)
 
 
 class Judge:
@@ -28,6 +33,7 @@ class Judge:
         self._hosts: dict[Peer, str] = {}
         self._offers: list[tuple[Peer, str, list[Result]]] = []
         self._put_off: dict[Campaign, dict[Peer, list[Result]]] = {}  # by root
+        self._images: dict[tuple[int, int], str] = {}  # by root and revision: the first offered
 
     def hello(self, peer: Peer, hello: WorkerHello) -> None:
         """Note the worker, and strike out attempts that this catalog cannot have assigned."""
@@ -43,7 +49,7 @@ class Judge:
             offers.pop(peer, None)
 
     def report(self, peer: Peer, report: Report) -> None:
-        """Strike out likewise."""
+        """Strike out likewise, and turn a result from another build of an image into a failure."""
         if report.ended:
             report.ended = list(filter(self._known, report.ended))
         for result in report.results:
@@ -52,6 +58,24 @@ class Judge:
                 report.results = list(filter(self._known, report.results))
                 self._context.send(peer, Verdicts(refused=foreign))
                 break
+        for result in report.results:
+            if result.image and not self._has_its_revisions_image(result):
+                self._fail_for_image(peer, report, result)
+
+    def _has_its_revisions_image(self, result: Result) -> bool:
+        campaign, revision = self._context.catalog.campaigns[result.campaign], result.revision
+        if (key := (campaign.root.id, revision)) not in self._images:
+            known = (member.facts.images.get(revision) for member in campaign.family)
+            self._images[key] = next(filter(None, known), result.image)
+        return self._images[key] == result.image
+
+    def _fail_for_image(self, peer: Peer, report: Report, result: Result) -> None:
+        name, revision = self._context.catalog.campaigns[result.campaign].name, result.revision
+        names = result.attempt, result.campaign, result.task, revision, result.seconds
+        advice = OTHER_IMAGE.format(revision, name, revision + 1)
+        report.ended = [*report.ended, Ended(*names, "failed", "the image has changed", advice)]
+        report.results = [other for other in report.results if other is not result]
+        self._context.send(peer, Verdicts(refused=[result.attempt]))
 
     def offer(self, peer: Peer, results: list[Result]) -> None:
         """Take results for `judge`."""
