@@ -26,3 +26,15 @@ def test_outputs_in_doubt_stay_so_until_they_are_redone(tmp_path):
             got = {path.name: path.read_bytes() for path in (tmp_path / name).glob("?")}
             assert got == dict.fromkeys("abcde", LINES)
         assert not carousel.json("status")["alarms"]
+
+
+def test_the_rest_can_be_redone_after_one_of_them(tmp_path):
+    shutil.unpack_archive(Path(__file__).with_name("doubtful-4.zip"), tmp_path)
+    move_to_free_ports(carousel := Shell(tmp_path))
+    with carousel.cluster(), worker(tmp_path, "new"):
+        carousel("amend", "logged", "--may-fail", "which:1x1")
+        carousel("redo", "logged", "--task", 0, "--name", "check", "--yes")
+        carousel("wait", "check")
+        for _ in range(2):  # it is safe to repeat
+            carousel("redo", "logged", "--name", "fix", "--doubtful", "--yes")
+        carousel("wait", "logged")
