@@ -9,7 +9,8 @@ from tests.support.bench import line_to_add
 
 
 def two(bench, second=b"b"):
-    return {"inputs": [bench.storage.stage(b"a", "/raw/a"), bench.storage.stage(second, "/raw/b")]}
+    inputs = [bench.storage.stage(b"a", "/raw/a"), bench.storage.stage(second, "/raw/b")]
+    return {"inputs": inputs, "has_only_own_inputs": True}
 
 
 @pytest.mark.parametrize(
@@ -40,6 +41,11 @@ async def test_a_command_that_chooses_or_moves_its_inputs_commits(bench, script)
 
 async def test_an_empty_input_need_not_be_opened(bench):
     assert await bench.run(SCRIPT, "cat {input0}; : {input1}", ">", "x", **two(bench, b""))
+
+
+async def test_a_list_that_may_have_shared_files_need_not_all_be_opened(bench):
+    fields = two(bench) | {"has_only_own_inputs": False}
+    assert await bench.run(SCRIPT, "set -- {inputs}; cat $1", ">", "x", **fields)
 
 
 def test_the_worker_knows_the_function_of_a_map():

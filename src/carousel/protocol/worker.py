@@ -51,6 +51,7 @@ class Payload(Message):
     has_temporary_codes: bool = False
     require: list[str] = []
     next_round_reads: list[str] = []  # in a reduction: some output must match one of these
+    has_only_own_inputs: bool = False  # no shared file or parent's output follows them
 
     def sendable(self) -> "Payload":
         """An earlier release stored settings of any size, even more than a frame holds."""

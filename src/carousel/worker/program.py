@@ -62,15 +62,17 @@ class Program:
         """Return the inputs that the command must open: those that it is handed one by one.
 
         A program may choose among those of a folder, of `{inputs_file}` or of `task.inputs`.
+        Nor can it help getting further files, such as shared ones, in a list of all.
         """
         if len(values.inputs) < 2 or values.with_folder:
             return []
         naming = self._naming
         has_all = naming.has_list or shell.is_mapped(self.payload.command)
+        has_all &= self.payload.has_only_own_inputs
         return [
             path
             for place, (it, path) in enumerate(zip(attempt.inputs, values.inputs, strict=True))
-            if (has_all or place in naming.numbers) and it.size and not it.shared
+            if (has_all or place in naming.numbers) and it.size
         ]
 
     def values(self, attempt: Attempt, folder: str) -> Values:

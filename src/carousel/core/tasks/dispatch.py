@@ -576,7 +576,9 @@ def _late(runs: list[Run], times: RunTimes, now: float) -> list[tuple[Run, float
 
 def _payload(queue: TaskQueue) -> Payload:
     campaign, spec = queue.campaign, queue.campaign.spec
-    reading = spec.outputs_of
+    reading, root = spec.outputs_of, campaign.root
+    declared = root.facts.declared
+    knows_arity = bool(declared.arity or root.step)
     return Payload(
         campaign=queue.id,
         revision=campaign.revision,
@@ -597,4 +599,5 @@ def _payload(queue: TaskQueue) -> Payload:
         has_temporary_codes=bool(spec.temporary_exit_codes),
         require=spec.require,
         next_round_reads=reading.files if reading and reading.is_round else [],
+        has_only_own_inputs=knows_arity and not declared.arity_under(root.spec).followed,
     )
