@@ -6,4 +6,6 @@
 
 **Fix.** `OutdatedOutputs.note_scan` ends a change only for a file whose entry has a checksum. Any other stays changed until `inventory correct --rewritten`.
 
+**Cost.** A site that shows a wrong size just once looks the same, and now needs that command too. A test of `tests/cli/test_inventory_changed_files.py` required the old behaviour, and now requires this.
+
 **Test.** `tests/core/outputs/test_review.py`, `a_later_scan_ends_a_change_only_if_the_file_has_a_checksum`.

@@ -87,7 +87,11 @@ def test_a_task_that_commits_later_from_the_old_copy_is_reported(carousel):
     gate.touch()
     carousel("wait", "late", status=7)
 
-    write(carousel, late_0="half")  # the site had shown a wrong size
+    write(carousel, late_0="HALF")  # with no checksum, its old size proves nothing
+    carousel("wait", "late", status=7)
+    carousel("inventory", "scan", "raw/late", "--to", "late.parquet")
+    carousel("inventory", "correct", "late.parquet", "--rewritten", "--yes")
+    carousel("redo", "late", "--task", 0, "--name", "late-2", "--yes")
     carousel("wait", "late")
     assert not alarmed(carousel, "late") and not carousel.json("inventory", "outdated", "late")
 
