@@ -1256,3 +1256,5 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [lease-commits-empty-output](lease-commits-empty-output.md) | A lease committed an output with no byte |
 | [send-through-link-takes-another-file](send-through-link-takes-another-file.md) | `send` took another file through a linked folder |
 | [second-header-in-other-case-swaps-columns](second-header-in-other-case-swaps-columns.md) | A second header in another case swapped columns |
+| [hung-destination-ends-storage-nodes](hung-destination-ends-storage-nodes.md) | A hung destination ended every storage node |
+| [renew-all-drops-the-sites-authority](renew-all-drops-the-sites-authority.md) | `renew all` dropped the site's own authority |

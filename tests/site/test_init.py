@@ -44,6 +44,14 @@ def test_renewing_changes_just_the_files_that_it_lists(site, name):
     assert renewal.Roles(site).of(security.token(site, "worker")) == "worker"
 
 
+def test_a_renewed_authority_keeps_the_roots_that_the_site_has_added(site, tmp_path):
+    other = make_site(tmp_path / "other", tls=True)
+    ours, theirs = (it.secrets / "ca.pem" for it in (site, other))
+    ours.write_bytes(ours.read_bytes() + theirs.read_bytes())
+    credentials.renew(site, "all")
+    assert theirs.read_bytes() in ours.read_bytes()
+
+
 def test_certificates_hold_on_a_machine_whose_clock_is_years_behind(site):
     certificates = [
         x509.load_pem_x509_certificate(p.read_bytes()) for p in site.secrets.rglob("*.pem")

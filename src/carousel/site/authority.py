@@ -71,6 +71,8 @@ class Authority:
         trusted = [self._self_signed(key, now + LIFETIME)]
         if overlap_s:
             trusted.append(self._self_signed(old, now + timedelta(seconds=overlap_s)))
+        listed = authorities.read(self._paths.certificate)
+        trusted += [it for it in listed if it.subject != self.subject]  # the site's own roots
         _save(self._paths, trusted, [key, old])  # with both keys, a crash half-way loses nothing
         return self._paths.certificate
 

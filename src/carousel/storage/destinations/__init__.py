@@ -33,6 +33,7 @@ from carousel.storage.destinations.grid import GridFolder
 from carousel.storage.destinations.job import Job, has_all
 from carousel.storage.destinations.place import Draft, PathClosed, Place, Unguarded, Write
 from carousel.storage.destinations.store import Store
+from carousel.storage.destinations.turns import Turns
 from carousel.storage.destinations.work import DELIVERY_ITEMS_AT_ONCE, Work
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
@@ -53,7 +54,7 @@ class Exporter:
         self._opening: dict[str, threading.Lock] = {}  # by URL: probes of one node share a name
         self._under_way: dict[str, asyncio.Event] = {}  # by the name of the note
         self._sums: dict[bytes, int] = {}  # of the files that wait for tape
-        self._stopping = threading.Event()
+        self._stopping, self._turns = threading.Event(), Turns()
 
     def close(self) -> None:
         self._stopping.set()
@@ -78,21 +79,11 @@ class Exporter:
         delivery = m.OutputsDelivered(order.token, [])
         answer = delivery if isinstance(order, m.DeliverOutputs) else m.OrderDone(order.token)
         try:
-            if isinstance(order, m.DeliverOutputs):
-                await work.at(
-                    "", partial(Job.begin_deliveries, of_nothing=not order.delivery_items)
-                )
-                await self._deliver_all(work, order.delivery_items[::-1], delivery)
-                delivery.mounts = work.other_mounts()
-            elif isinstance(order, m.FindOutputs):
-                answer = await delivered.find(work, order)
-            elif isinstance(order, m.ReadBackOutputs):
-                answer = await delivered.read_back(work, order, self._outputs)
-            elif isinstance(order, m.RemoveFiles):
-                answer = await delivered.remove(work, order)
-            else:
-                with self._working_on(Drafts.name(order.url, order.token)):
-                    answer = await work.at("", partial(self._run_order, order))
+            async with self._turns.turn(it.url for it in work.targets.values()):
+                if not goes_on():
+                    raise Unavailable("the order is no longer wanted")
+                work.threads.started()
+                answer = await self._do(work, order, delivery)
         except Exception as error:  # the stores' libraries raise all kinds
             answer.outage, delivery.refused = _cause(error), []
         finally:
@@ -101,6 +92,23 @@ class Exporter:
         for target in work.targets.values() if answer.outage else ():
             self._probed.pop(target.url, None)  # the next probe says what is wrong
         return answer
+
+    async def _do(
+        self, work: Work, order: m.Order, delivery: m.OutputsDelivered
+    ) -> m.OutputsDelivered | m.OrderDone:
+        if isinstance(order, m.DeliverOutputs):
+            await work.at("", partial(Job.begin_deliveries, of_nothing=not order.delivery_items))
+            await self._deliver_all(work, order.delivery_items[::-1], delivery)
+            delivery.mounts = work.other_mounts()
+            return delivery
+        if isinstance(order, m.FindOutputs):
+            return await delivered.find(work, order)
+        if isinstance(order, m.ReadBackOutputs):
+            return await delivered.read_back(work, order, self._outputs)
+        if isinstance(order, m.RemoveFiles):
+            return await delivered.remove(work, order)
+        with self._working_on(Drafts.name(order.url, order.token)):
+            return await work.at("", partial(self._run_order, order))
 
     def _run_order(self, order: m.Order, job: Job) -> m.OrderDone:
         place = job.place

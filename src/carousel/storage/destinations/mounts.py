@@ -14,6 +14,11 @@ def mount_of(folder: Path) -> Path:
     return deepest(folder, _mounted())
 
 
+def mount_named_in(folder: Path) -> Path:
+    """Find the mount point by the path's text alone, which cannot hang."""
+    return next(filter(_mounted().__contains__, (folder, *folder.parents)), Path("/"))
+
+
 def bare_mount(folder: Path, known: Iterable[str]) -> Path | None:
     """Find a mount point above the folder on which nothing is mounted now. Mount points are
     those that are `known`, and those of /etc/fstab.

@@ -30,7 +30,7 @@ class Work:
         self.replaced = ""  # the URL of a folder that was found to be
         self.bare = False
         self.at_once = LOOKS_AT_ONCE if isinstance(order, m.FindOutputs) else DELIVERY_ITEMS_AT_ONCE
-        self.threads = Threads(self.at_once, "export").started()
+        self.threads = Threads(self.at_once, "export")
         self._opener = opener
 
     async def at(self, route: str, call: Callable[[Job], T]) -> T:
