@@ -32,7 +32,7 @@ async def measure(command: list[str], tasks: int) -> float:
     with tempfile.TemporaryDirectory() as folder:
         before_s, bench = cpu_s(), Bench(Path(folder))
         for _ in range(tasks):
-            await bench.run(*command, ">", "x")
+            await bench.run(*command, ">", "x", may_fail=["which:1x1", "ls:2x1"])
         await bench.runner.close()
         return cpu_s() - before_s
 

@@ -81,7 +81,7 @@ def test_sums_are_exact_through_a_retry_a_redo_a_step_a_delete_and_a_restart(car
 
 
 def test_a_missing_number_fails_the_attempt(carousel):
-    script = 'echo "events $(false)" > "$CAROUSEL_COUNTERS"; date > {output}/x'
+    script = 'echo "events $(true)" > "$CAROUSEL_COUNTERS"; date > {output}/x'
     (row,) = run(carousel, "bad", ["{script}", script], {"files": "*0.dat"}, retries=0)
     assert row["state"] == "held" and "events has ''" in carousel("failures", "bad")
     assert "No output of bad has counters" in carousel("counters", "bad")
