@@ -7,9 +7,11 @@ import zlib
 import pytest
 from msgspec.structs import replace
 
+from carousel.errors import NoRoom
 from carousel.protocol import storage as m
 from carousel.protocol.room import Mirrors, MirrorsHeld, PromoteMirror, TakeCopy
 from carousel.protocol.worker import Input
+from carousel.storage.buffer import Buffer
 from carousel.transfer.client import StorageClient
 from tests.support.sites import make_site, until
 from tests.support.storage import read_of, rig_of
@@ -86,3 +88,40 @@ async def test_a_reader_waits_for_a_mirror_that_is_coming(rig, tmp_path, monkeyp
     assert not (await asyncio.wait([fetching := asyncio.create_task(fetch)], timeout=0.3))[0]
     may_send.set()
     assert await fetching == MIRROR.adler32
+
+
+async def test_a_mirror_that_the_leader_keeps_makes_way_for_nothing(rig):
+    rig.send(Mirrors([MIRROR], kept=[2]), "s2")
+    rig.send(m.SetShare(1), "s2")
+    await rig.barrier("s2")
+    with pytest.raises(NoRoom):
+        await rig.tape.deliver(read_of(3, DATA, "s2"), DATA)
+    assert rig.leader.of(MirrorsHeld)[-1] == MirrorsHeld([MIRROR], [], [2])
+    assert len(rig.buffer_files("s2")) == 1
+
+
+@pytest.mark.parametrize("how", ["withdrawn", "silent"])
+async def test_a_reader_leaves_a_mirror_that_never_comes(rig, tmp_path, monkeypatch, how):
+    asked, coming_mirror = asyncio.Event(), Buffer.coming_mirror
+    monkeypatch.setattr(StorageClient, "fetch_into", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(Buffer, "coming_mirror", lambda *x: asked.set() or coming_mirror(*x))
+    rig.send(Mirrors([replace(MIRROR, copy=3)]), "s2")
+    await rig.barrier("s2")
+    wanted = Input(101, 1, "s1", len(DATA), True, mirrors=(("s2", 3),))
+    fetching = asyncio.create_task(rig.worker.fetch_to(wanted, tmp_path / "input"))
+    await asked.wait()
+    if how == "withdrawn":
+        monkeypatch.setattr(Buffer, "delete", lambda *_, **__: None)  # as on a disk that hangs
+        rig.send(Mirrors([]), "s2")
+    else:
+        addresses = [m.Address(c.name, rig.site.url(c), 0, True) for c in rig.site.cluster.storage]
+        rig.worker.update(m.Directory([addresses[0], replace(addresses[1], silent=True)]))
+    assert await fetching == MIRROR.adler32
+
+
+async def test_no_runner_is_sent_to_the_silent_node_of_a_mirrored_file(rig):
+    wanted = Input(101, 1, "s1", len(DATA), True, mirrors=(("s2", 2),))
+    assert await rig.worker.original_answers(wanted)
+    addresses = [m.Address(c.name, rig.site.url(c), 0, True) for c in rig.site.cluster.storage]
+    rig.worker.update(m.Directory([replace(addresses[0], silent=True), addresses[1]]))
+    assert not await rig.worker.original_answers(wanted)

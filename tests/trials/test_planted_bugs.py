@@ -42,7 +42,7 @@ def wrap(patch, owner, name, instead):
 
 def no_second_look(patch):
     """Else the verdict would save the copies that another bug has marked."""
-    wrap(patch, Buffer, "_verdict", lambda real, _, copy: (
+    wrap(patch, Buffer, "verdict", lambda real, _, copy: (
         Verdict.RELEASED if real(copy) is Verdict.KEEP else real(copy))
     )  # fmt: skip
 
@@ -206,7 +206,7 @@ def the_only_copy_is_taken_for_a_spare_after_a_rollback(patch):
 
 
 def a_spare_stays_condemned_when_the_other_copy_is_gone(patch):
-    wrap(patch, Buffer, "_verdict", lambda real, _, copy: (
+    wrap(patch, Buffer, "verdict", lambda real, _, copy: (
         Verdict.LOST if real(copy) is Verdict.KEEP else real(copy))
     )  # fmt: skip
 

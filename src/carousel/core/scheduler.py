@@ -155,6 +155,7 @@ class Scheduler(Observed):
             self.mover.advance()  # before the steering, which would take the room
         self.step_manager.review_parents()
         self._recall()
+        self.mover.mirroring.advance()  # spare mirrors yield the room that has just been booked
         self.visits.send_take_backs()
         if kept := self.buffer.send_deletes():  # last, so that each is judged on this step's claims
             self._returned(kept)

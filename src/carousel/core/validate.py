@@ -98,7 +98,7 @@ def _buffer(context: Context, buffer: Buffer) -> None:
         _same(
             f"bytes on {store.name}",
             store.used_bytes,
-            sum(copy.size for copy in its) + int(store.surplus["size"].sum()),
+            sum(copy.size for copy in its) + int(store.surplus["size"].sum()) + store.kept_bytes,
         )
         marked = {copy.id: copy for copy in its if copy.state is DELETING}
         _same(f"marked on {store.name}", store.marked.keys() - marked.keys(), set())

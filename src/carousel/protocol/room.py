@@ -43,10 +43,12 @@ class CopiesSynced(Message):
 
 class Mirrors(Message):
     """Hold these further copies of much-read files, and no others. A mirror is served like any
-    copy, but no listing or Staged has it, and the node drops it when any other copy needs its room.
+    copy, but no listing or Staged has it.
     """
 
     wanted: list[TakeCopy]
+    # These stand in for a copy that is out of reach. The others may yield their room to any copy.
+    kept: list[int] = []
 
 
 class MirrorsHeld(Message):
@@ -54,6 +56,7 @@ class MirrorsHeld(Message):
 
     held: list[TakeCopy]
     coming: list[TakeCopy] = []
+    kept: list[int] = []  # as in the latest Mirrors
 
 
 class PromoteMirror(Message):

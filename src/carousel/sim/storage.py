@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from carousel.locality import prefetch
 from carousel.protocol import listing
 from carousel.protocol.base import Message
-from carousel.protocol.room import CopiesSynced, SyncCopies, TakeCopy
+from carousel.protocol.room import CopiesSynced, Mirrors, PromoteMirror, SyncCopies, TakeCopy
 from carousel.protocol.storage import (
     Barrier,
     BarrierPassed,
@@ -30,6 +30,7 @@ from carousel.protocol.storage import (
 )
 from carousel.protocol.tape import Read
 from carousel.protocol.worker import Receipt
+from carousel.sim.mirrors import NodeMirrors
 from carousel.sim.wire import Node, Reason, Wire
 
 OUTPUT_LIMIT_BYTES = 2**60  # scenarios say nothing of outputs, so only a fault fills the area
@@ -40,6 +41,10 @@ class StorageObserver:
 
     def admitted(self, node: "StorageNode", copy: Copy, now: float) -> None:
         """A copy counts against the cap from now on."""
+
+    def promoted(self, node: "StorageNode", copy: Copy, now: float) -> None:
+        """A mirror is an ordinary copy from now on."""
+        self.admitted(node, copy, now)
 
     def overflowed(self, node: "StorageNode", copy: int) -> None:
         """A node has refused a copy because its share is full."""
@@ -78,6 +83,7 @@ class StorageNode(Node):
         self._spared: set[int] = set()
         self.staged: dict[int, Copy] = {}
         self.arriving: dict[int, Copy] = {}
+        self.mirrors: NodeMirrors | None = None  # a node with none is ordered none
         self.output_limit_bytes = OUTPUT_LIMIT_BYTES
         self.keeps_outputs = keeps_outputs
         self.outputs: dict[int, OutputKey] = {}  # by attempt
@@ -113,6 +119,16 @@ class StorageNode(Node):
             self.send(message)
         if missing := [key for key in self._rotten if key.attempt not in self.outputs]:
             self.send(OutputsLost(missing))
+        if self.mirrors:
+            self.mirrors.tell()
+
+    def hold_mirrors(self) -> None:
+        self.mirrors = NodeMirrors(self, self._neighbours)
+        self.mirrors.tell()
+
+    def serves(self, copy: int) -> bool:
+        is_mirror = self.mirrors is not None and copy in self.mirrors.whole
+        return self.reachable and (is_mirror or copy in self.staged)
 
     def _is_void(self, copy: int) -> bool:
         return copy < self._read_floor and copy not in self._spared
@@ -123,10 +139,12 @@ class StorageNode(Node):
         known = number in self.staged or number in self.arriving or number in self._refused
         if known or not self.reachable or self._is_void(number):
             return False
-        if used_bytes > self.share_bytes:
+        if used_bytes + (self.mirrors.kept_bytes if self.mirrors else 0) > self.share_bytes:
             self._observer.overflowed(self, number)
             return False
         self.used_bytes = used_bytes
+        if self.mirrors and self.mirrors.whole:
+            self.mirrors.yield_room()
         copy = self.arriving[number] = Copy(number, read.file, read.size, read.floor)
         self._observer.admitted(self, copy, now)
         return True
@@ -153,6 +171,8 @@ class StorageNode(Node):
     def wipe(self, now: float) -> None:
         """The disk has lost every copy."""
         self.lose([*self.staged, *self.arriving], now)
+        if self.mirrors:
+            self.mirrors.wipe()
 
     def receive(self, message: Message, now: float) -> None:
         if isinstance(message, Delete):
@@ -165,11 +185,20 @@ class StorageNode(Node):
             if message.read_floor != self._read_floor:
                 self._read_floor, self._spared = message.read_floor, set(message.spared)
             self.lose([*filter(self._is_void, self.arriving)], now)
+            if self.mirrors:
+                self.mirrors.yield_room()
         elif isinstance(message, Barrier):
             self.flush()
             self.send(BarrierPassed(message.token, self.used_bytes))
         elif isinstance(message, TakeCopy):
             self._take(message, now)
+        elif isinstance(message, Mirrors) and self.mirrors:
+            self.mirrors.follow(message)
+        elif isinstance(message, PromoteMirror) and self.mirrors:
+            if message.copy in self.mirrors.whole:
+                self._observer.promoted(self, copy := self.mirrors.promote(message.copy), now)
+                self.send(Staged([copy]))
+                self.mirrors.tell()
         elif isinstance(message, SyncCopies):
             self.send(CopiesSynced([copy for copy in message.copies if copy in self.staged]))
         elif self.keeps_outputs:
@@ -258,6 +287,10 @@ class StorageNode(Node):
 
     def restart(self, now: float) -> None:
         self.lose(list(self.arriving), now)
+        if mirrors := self.mirrors:  # it lists them as ordinary copies
+            for number in list(mirrors.whole):
+                self._observer.promoted(self, mirrors.promote(number), now)
+            mirrors.wipe()
         self.alive = self.reachable = True
         self.receipt = Receipt(self.name, self.incarnation + 1)
         self.share_bytes = 0

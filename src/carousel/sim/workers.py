@@ -249,6 +249,7 @@ class Worker(Node):
             for wanted in attempt.inputs:
                 node = storage[wanted.node]
                 staged = wanted.copy in node.staged and node.reachable
+                staged = staged or any(storage[name].serves(it) for name, it in wanted.mirrors)
                 if not (staged or (wanted.part and self._can_read(wanted.part))):
                     cause = "an input could not be fetched"
                     report.ended.append(_ended(attempt, 0, "input", cause))

@@ -111,6 +111,8 @@ def simulate(
         recorder = Recorder(scenario, files, [script for script, _ in plays], writer, scribe)
         shares = [scenario.cap_bytes // storage_nodes] * storage_nodes
         nodes = Nodes(scenario, files, recorder, shares, keeps_outputs=False)
+        for node in nodes.storage.values():
+            node.hold_mirrors()
         engine = Engine(Catalog(), nodes.settings(seed), 1, 0.0, policy)
         engine.add_files(0.0, 0, ("inventory", files))
         for group in scenario.groups:

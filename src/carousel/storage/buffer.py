@@ -102,6 +102,7 @@ class Buffer:
         self._tombstones: OrderedDict[int, None] = OrderedDict()
         # From their order until they are gone or promoted. An event is set when the wait is over.
         self._mirrors: dict[int, asyncio.Event] = {}
+        self.kept_mirrors: set[int] = set()  # the leader has not let these yield their room
         self.on_mirror_ended: Callable[[int], None] = lambda _: None
         self._rechecks: dict[int, asyncio.Future[int]] = {}
         self._staged: list[Copy] = []  # these two are news that has not been sent yet
@@ -138,6 +139,12 @@ class Buffer:
             self._mirrors[copy] = asyncio.Event()
         return is_new
 
+    def follow_mirrors(self, unwanted: list[int], kept: list[int]) -> None:
+        self.kept_mirrors = self._mirrors.keys() & kept
+        for copy in self._mirrors.keys() & unwanted:
+            self._mirrors[copy].set()  # its readers must not wait for a disk that hangs
+        self.delete(unwanted, "lost")
+
     def coming_mirror(self, copy: int) -> asyncio.Event | None:
         """If this copy is a mirror on its way, return what is set once it has come or failed."""
         event = self._mirrors.get(copy)
@@ -158,7 +165,9 @@ class Buffer:
 
     def _drop_mirrors(self, lacking_bytes: float) -> bool:
         """Delete mirrors to free so many bytes. Say whether any room is about to come free."""
-        entries = [entry for entry in map(self._entry, list(self._mirrors)) if entry]
+        entries = [
+            entry for entry in map(self._entry, self._mirrors.keys() - self.kept_mirrors) if entry
+        ]
         for entry in sorted(entries, key=lambda entry: (entry.state != "leaving", -entry.copy)):
             if lacking_bytes > 0:
                 lacking_bytes -= entry.size
@@ -167,6 +176,7 @@ class Buffer:
 
     def _end_mirror(self, copy: int) -> None:
         self._mirrors.pop(copy).set()
+        self.kept_mirrors.discard(copy)
         self.on_mirror_ended(copy)
 
     def set_read_floor(self, floor: int, spared: Iterable[int] = ()) -> None:

@@ -26,7 +26,7 @@ class NodeMirrors:
         wanted = {it.copy: it for it in order.wanted}
         unwanted = [copy for copy in self._orders if copy not in wanted]
         self._orders = {copy: it for copy, it in self._orders.items() if copy in wanted}
-        self._buffer.delete(unwanted, "lost")
+        self._buffer.follow_mirrors(unwanted, order.kept)
         for copy in wanted.keys() - self._orders.keys():
             if self._buffer.expect_mirror(copy):
                 self._orders[copy] = wanted[copy]
@@ -34,7 +34,7 @@ class NodeMirrors:
         self.tell()
 
     def tell(self) -> None:
-        news = MirrorsHeld([], [])
+        news = MirrorsHeld([], [], sorted(self._buffer.kept_mirrors))
         for copy, order in self._orders.items():
             (news.held if self._buffer.is_staged(copy) else news.coming).append(order)
         self._send(news)

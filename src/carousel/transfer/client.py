@@ -124,6 +124,7 @@ class StorageClient:
         self._read_last_until: dict[str, float] = {}
         # For each output on its way: since when, its nodes, and how to give each up.
         self._storing: dict[int, tuple[float, list[str], Sequence[Callable[[], object]]]] = {}
+        self._reading: dict[waits.Stopper, tuple[str, Sequence[str]]] = {}  # from which of these
         self._patience = Patience()
         races = Races(self._is_busy, self._lap)
         self.node_health = NodeHealthMonitor(
@@ -164,6 +165,9 @@ class StorageClient:
         if channels:
             await asyncio.wait([channel.task for channel in channels])
         await self._session.close()
+
+    def is_silent(self, node: str) -> bool:
+        return node in self._nodes and self._nodes[node].silent
 
     def reachable(self, node: str) -> bool:
         """False if no address is known, or the last connection to it failed a moment ago."""
@@ -303,6 +307,17 @@ class StorageClient:
     async def find(self, source: Input) -> wire.Reply:
         """Ask for a staged copy's size, adler32 and path on its node."""
         return await self._request(source.node, wire.FindCopy(source.copy))
+
+    async def original_answers(self, source: Input) -> bool:
+        """Whether a mirrored input's own node finds it. A silent one is not waited for."""
+
+        async def answer(node: str) -> bool:
+            return node == source.node and bool(await self.find(source))
+
+        try:
+            return await self._from_any([source.node, *dict(source.mirrors)], answer)
+        except CarouselError:
+            return False
 
     async def fetch_into(self, source: Input, sink: streams.Sink, node: str = "") -> None:
         """Stream an input to `sink`, which runs in a thread. The bytes are good if this returns."""
@@ -446,19 +461,28 @@ class StorageClient:
         now = time.monotonic()
 
         def doubt(node: str) -> tuple[bool, float]:
-            silent = node in self._nodes and self._nodes[node].silent
-            return silent, max(now, self._read_last_until.get(node, 0))
+            return self.is_silent(node), max(now, self._read_last_until.get(node, 0))
+
+        async def read_while_heard(node: str) -> T:
+            self._reading[stopper := waits.Stopper()] = node, nodes
+            try:
+                async with stopper.stoppable():
+                    return await read(node)
+            except TimeoutError:
+                raise Unavailable(f"storage node {node} has fallen silent") from None
+            finally:
+                del self._reading[stopper]
 
         *others, last = sorted(nodes, key=doubt)
         for node in others:
             try:
-                return await read(node)
+                return await read_while_heard(node)
             except Unavailable:
                 rest_s = READ_LAST_FACTOR * (time.monotonic() - now)
                 self._read_last_until[node] = time.monotonic() + rest_s
             except (NotFound, Corrupt):
                 pass
-        return await read(last)
+        return await (read_while_heard if others else read)(last)
 
     async def _fetch_member(self, source: Input, member: Member, path: Path) -> int:
         """A member is called wrong only once the node has found its bundle's copy sound."""
@@ -493,7 +517,10 @@ class StorageClient:
             raise Corrupt(f"a file of attempt {key.attempt}'s output on {node} fails its checksum")
 
     def _leave_silent_nodes(self) -> None:
-        """Outputs on their way to one go elsewhere, if there is anywhere."""
+        """Outputs on their way to one, and reads from one, go elsewhere if there is anywhere."""
+        for stopper, (node, holders) in self._reading.items():
+            if self.is_silent(node) and not all(map(self.is_silent, holders)):
+                stopper.stop()
         enough = self._are_enough(node.name for node in self._takers())
         silent = {node.name for node in self._nodes.values() if node.silent and enough}
         self._patience.watch(

@@ -81,13 +81,7 @@ class Staging:
         """
         inputs = job.attempt.inputs
         in_place = job.payload.in_place and len(inputs) <= MAX_INPUTS_PER_TASK  # each is a mount
-        # Small ones travel in the client's batches, which need no connection of their own.
-        sources = [
-            self.source(x, storage, in_place)
-            if (x.size > SMALL_BYTES or x.member) and not x.part
-            else None
-            for x in inputs
-        ]
+        sources = [await self._first_source(x, storage, in_place) for x in inputs]
         lent: dict[int, Source] = {}  # by place: the cached files of which it gets private copies
         paths: list[str] = []
 
@@ -133,6 +127,19 @@ class Staging:
                 sums[place] = None
             await supply(inputs, storage, Fetched(paths, sums))
         return list(lent)
+
+    async def _first_source(
+        self, wanted: Input, storage: StorageClient, in_place: bool
+    ) -> Source | None:
+        """Return None if the worker's client is to fetch the input. Small ones travel in its
+        batches, which need no connection of their own. It alone knows mirrors, and who is silent.
+        """
+        if wanted.part or not (wanted.size > SMALL_BYTES or wanted.member):
+            return None
+        source = self.source(wanted, storage, in_place)
+        if not wanted.mirrors or self.cache.has(wanted):
+            return source
+        return source if source.in_place and await storage.original_answers(wanted) else None
 
     async def _lend(
         self, cached: dict[int, Source], paths: list[str], copy: Ask

@@ -7,44 +7,26 @@ import pytest
 
 from carousel.core.buffer import mirrors
 from carousel.protocol.commands import ChangeNode, Limit
-from carousel.protocol.room import Mirrors, MirrorsHeld, PromoteMirror
-from carousel.protocol.tape import Need, Read
+from carousel.protocol.tape import Need
 from tests.support.node_faults import bring_back, holder
 from tests.support.online_files import ask
 from tests.support.scheduler import FILE_BYTES, Site, tidy
 
 
-class Mirroring:
-    """Lets a simulated node hold mirrors, which come at once."""
+def holding_mirrors(site):
+    for node in (nodes := list(site.nodes.storage.values())):
+        node.hold_mirrors()
+    return nodes
 
-    def __init__(self, node):
-        self.node, self.held = node, []
-        self._greet, self._receive = node.greet, node.receive
-        node.greet, node.receive = self.greet, self.receive
-        node.send(MirrorsHeld([]))
 
-    def greet(self, now):
-        self._greet(now)
-        self.node.send(MirrorsHeld(self.held))
-
-    def receive(self, message, now):
-        if isinstance(message, Mirrors):
-            self.held = message.wanted
-        elif isinstance(message, PromoteMirror):
-            (it,) = [it for it in self.held if it.copy == message.copy]
-            self.held = [other for other in self.held if other is not it]
-            read = Read(it.copy, it.file, it.size, it.adler32, self.node.name, "", it.edition)
-            assert self.node.admit(read, now) and self.node.complete(it.copy)
-            self.node.flush()
-        else:
-            return self._receive(message, now)
-        self.node.send(MirrorsHeld(self.held))
+def held(node):
+    return list(node.mirrors.whole.values())
 
 
 def sharing_one_file(monkeypatch, share=100):
     monkeypatch.setattr(mirrors, "CLAIMS_PER_MIRROR", 150)
     site = Site(tidy(200), shares=[share] * 4)
-    nodes = [Mirroring(node) for node in site.nodes.storage.values()]
+    nodes = holding_mirrors(site)
     site.submit("reco", [[0, file] for file in range(1, 200)])
     site.until(lambda: site.runs)
     site.wait(2)
@@ -52,13 +34,13 @@ def sharing_one_file(monkeypatch, share=100):
 
 
 def with_mirrors(nodes):
-    return [it.node for it in nodes if it.held and it.node.alive]
+    return [node for node in nodes if held(node) and node.alive]
 
 
 def test_attempts_are_spread_over_all_holders_and_the_mirrors_go_with_the_file(monkeypatch):
     site, nodes = sharing_one_file(monkeypatch)
     holders = {node.name for node in (*with_mirrors(nodes), holder(site, 0))}
-    assert len(holders) == 3 and {it.file for node in nodes for it in node.held} == {0}
+    assert len(holders) == 3 and {it.file for node in nodes for it in held(node)} == {0}
     firsts = Counter()
     site.started = lambda run: firsts.update(run.attempt.inputs[0].holders[:1])
     site.finish()
@@ -89,14 +71,14 @@ def test_a_mirror_takes_the_place_of_a_lost_copy_with_no_read_from_tape(
 
 def test_a_failover_or_a_brief_absence_leaves_the_copy_that_tasks_may_be_reading(monkeypatch):
     site, nodes = sharing_one_file(monkeypatch)
-    before = [it.held for it in nodes], site.engine.scheduler.buffer.by_file[0].id
+    before = [*map(held, nodes)], site.engine.scheduler.buffer.by_file[0].id
     site.fail_over()
     site.wait(5)
     (node := holder(site, 0)).kill(site.now)
     site.wait(5)
     bring_back(site, node)
     site.wait(5)
-    assert ([it.held for it in nodes], site.engine.scheduler.buffer.by_file[0].id) == before
+    assert ([*map(held, nodes)], site.engine.scheduler.buffer.by_file[0].id) == before
 
 
 def test_mirrors_use_no_room_that_is_booked_and_hold_no_read_up(monkeypatch):
@@ -105,7 +87,7 @@ def test_mirrors_use_no_room_that_is_booked_and_hold_no_read_up(monkeypatch):
     while site.catalog.campaigns[0].unfinished:
         site.wait(20)
         for store, node in zip(stores, nodes, strict=True):
-            assert store.used_bytes + FILE_BYTES * len(node.held) <= store.room_bytes
+            assert store.used_bytes + FILE_BYTES * len(held(node)) <= store.room_bytes
     plain = Site(tidy(200), shares=[2] * 4)
     plain.submit("reco", [[0, file] for file in range(1, 200)])
     plain.finish()
@@ -126,8 +108,7 @@ def test_a_mirror_that_is_of_no_use_goes(monkeypatch, why):
 
 def test_a_files_first_attempts_name_its_mirrors():
     site, named = Site(tidy(200), shares=[100] * 4, pools={"grid": (9, 1)}), []
-    for node in site.nodes.storage.values():
-        Mirroring(node)
+    holding_mirrors(site)
     site.started = lambda run: named.append(run.attempt.inputs[1].mirrors)
     site.submit("reco", [[file, 199] for file in range(199)])
     site.until(lambda: named)
@@ -146,8 +127,7 @@ def test_a_hot_file_that_a_worker_cannot_get_is_mirrored_for_it_and_not_moved(mo
 
 def test_no_read_is_ordered_for_a_file_whose_mirror_is_being_promoted():
     site = Site(tidy(100), shares=[200] * 4)
-    for node in site.nodes.storage.values():
-        Mirroring(node)
+    holding_mirrors(site)
     site.submit("reco", [[0, file] for file in range(1, 100)], seconds=1_000)
     site.wait(900)  # the drives are idle again
     buffer, ordered = site.engine.scheduler.buffer, []
@@ -166,3 +146,77 @@ def test_a_file_on_the_sites_disk_is_needed_when_its_mirror_goes(monkeypatch):
     site.until(lambda: answers.update(ask(site, [0]).needs) or mirroring not in with_mirrors(nodes))
     site.wait(5)
     assert answers | set(ask(site, [0]).needs) == {Need.BOOKED}
+
+
+def kill_the_original(site):
+    (lost := holder(site, 0)).kill(site.now)
+    site.wait(1)
+    return lost
+
+
+def has_file(node, file=0):
+    return node.alive and any(it.file == file for it in (*held(node), *node.staged.values()))
+
+
+def test_the_last_copy_in_reach_stays_when_few_tasks_claim_it():
+    site = Site(tidy(1), shares=[100] * 4)
+    nodes = holding_mirrors(site)
+    site.submit("many", [[0]] * 70, seconds=1_000)
+    site.submit("few", [[0]] * 3, seconds=1_000)
+    site.until(lambda: with_mirrors(nodes))
+    site.tell("few", "pause")
+    kill_the_original(site)
+    site.tell("many", "cancel")
+    site.wait(1)
+    assert any(map(has_file, nodes))
+    site.tell("few", "resume")
+    site.finish("few")
+    assert site.reads[0] == 1
+
+
+def test_no_read_takes_the_room_of_a_mirror_that_stands_in():
+    site = Site(tidy(100), shares=[3] * 3)
+    nodes = holding_mirrors(site)
+    site.submit("many", [[0]] * 70, seconds=1_000)
+    site.until(lambda: with_mirrors(nodes))
+    site.tell("many", "pause")
+    kill_the_original(site)
+    (node,), buffer = with_mirrors(nodes), site.engine.scheduler.buffer
+    store = next(it for it in buffer.stores if it.name == node.name)
+    assert store.used_bytes == store.kept_bytes == node.mirrors.kept_bytes == FILE_BYTES
+    assert list(ask(site, [0]).needs) == [Need.BOOKED]
+    site.submit("other", [[file] for file in range(1, 100)])
+    site.until(lambda: not any(map(has_file, nodes)) or not site.catalog.campaigns[1].unfinished)
+    assert any(map(has_file, nodes)) and site.reads[0] == 1 and not store.kept_bytes
+
+
+def test_a_mirror_that_stands_in_is_released_as_any_copy_is(monkeypatch):
+    site, nodes = sharing_one_file(monkeypatch)
+    kill_the_original(site)
+    site.tell("reco", "cancel")
+    site.wait(5)
+    assert not any(map(has_file, nodes))
+
+
+def test_mirrors_stay_under_the_operators_limit_while_a_node_is_away():
+    site = Site(tidy(8), shares=[20] * 4)
+    nodes = holding_mirrors(site)
+    site.command(Limit(buffer_bytes=12 * FILE_BYTES))
+    site.submit("hot", [[file] for file in range(8) for _ in range(70)], seconds=10_000)
+    site.wait(1_000)
+    assert with_mirrors(nodes)
+    max(nodes, key=lambda node: len(node.staged)).kill(site.now)
+    for _ in range(200):  # past its write-off
+        site.wait(10)
+        assert sum(len(node.staged) + len(held(node)) for node in nodes) <= 12
+
+
+def test_status_counts_mirrors(monkeypatch):
+    site, nodes = sharing_one_file(monkeypatch)
+    site.command(Limit(drives=0))
+    site.tell("reco", "pause")
+    site.wait(1_000)
+    status = site.status()
+    on_disk = [node.used_bytes + FILE_BYTES * len(held(node)) for node in nodes]
+    assert with_mirrors(nodes) and [node.buffer_bytes for node in status.storage] == on_disk
+    assert status.buffer.staged_bytes == sum(on_disk)

@@ -314,10 +314,6 @@ class Buffer(Room):
             self.lost_files.append(files)
             self._surplus_in_doubt = True
 
-    def _charge(self, store: Store, size_bytes: int) -> None:
-        store.used_bytes += size_bytes
-        self.used_bytes += size_bytes
-
     def _set_surplus(self, store: Store, rows: Rows) -> None:
         if rows is not store.surplus:
             self._charge(store, bytes_of(rows) - bytes_of(store.surplus))
@@ -370,7 +366,7 @@ class Buffer(Room):
         for number, file, size in rows.tolist():
             self.adopt(store, number, file, size, whole=True)
             store.tidied_at = self._context.now
-        unclaimed = [c for c in store.marked.values() if self._verdict(c) is Verdict.RELEASED]
+        unclaimed = [c for c in store.marked.values() if self.verdict(c) is Verdict.RELEASED]
         if unclaimed:
             numbers = [store.marked.pop(copy.id).id for copy in unclaimed]
             self._send(node.peer, numbers, Verdict.RELEASED)
@@ -583,6 +579,7 @@ class Buffer(Room):
         return self._resume(store, aside)
 
     def write_off(self, store: Store) -> None:
+        self.book_mirrors(store, 0, 0)
         store.aside = NO_ROWS
         self._forget_backlog(store)
         self.removed(store, list(store.copies))
@@ -602,7 +599,7 @@ class Buffer(Room):
                 for copy in list(store.marked.values()):
                     if copy.file in self.by_file:
                         continue
-                    if self._verdict(copy) is Verdict.KEEP:
+                    if self.verdict(copy) is Verdict.KEEP:
                         kept.append(self._reprieve(copy))
                     elif copy.gave_way and not node.up:
                         self._await(copy)
@@ -610,7 +607,7 @@ class Buffer(Room):
 
     def _call_deletes_back(self) -> None:
         """Of spares whose other copy has failed. A delete ends with the connection that bore it."""
-        for copy in [c for c in self._spares.values() if self._verdict(c) is Verdict.KEEP]:
+        for copy in [c for c in self._spares.values() if self.verdict(c) is Verdict.KEEP]:
             del self._spares[copy.id]
             if copy.id not in copy.store.marked and copy.store.node.peer is not None:
                 self._context.hang_up(copy.store.node.peer)
@@ -631,9 +628,9 @@ class Buffer(Room):
         self._evicted.clear()
         return kept
 
-    def _verdict(self, copy: Copy) -> Verdict:
-        """The one authority for deleting a staged copy. It goes by what is so now, whatever was
-        so when the copy was marked.
+    def verdict(self, copy: Copy) -> Verdict:
+        """The one authority for deleting a staged copy or a mirror. It goes by what is so now,
+        whatever was so when the copy was marked.
         """
         file = copy.file
         if not copy.whole:
@@ -656,7 +653,7 @@ class Buffer(Room):
         numbers: defaultdict[Verdict, list[int]] = defaultdict(list)
         kept, unsynced = [], []
         for copy in marked.values():
-            verdict = self._verdict(copy)
+            verdict = self.verdict(copy)
             if verdict is _RELEASED:
                 numbers[verdict].append(copy.id)
             elif verdict is Verdict.KEEP:
@@ -714,7 +711,7 @@ class Buffer(Room):
         for copy in [c for c in store.copies.values() if c.gave_way and c.state is ORDERED]:
             self.give_up(copy)  # it has not come, and no visit looks after it
         marked = list(store.marked.values())
-        return staged + [self._reprieve(c) for c in marked if self._verdict(c) is Verdict.KEEP]
+        return staged + [self._reprieve(c) for c in marked if self.verdict(c) is Verdict.KEEP]
 
     def _displace(self, copy: Copy) -> None:
         """It is only ordered, or its node is away or departs, and a whole copy takes its place."""

@@ -1,9 +1,10 @@
 """Keeps a much-read file on several nodes, so that workers do not queue at one or depend on it.
 
-Mirrors are not in the buffer's books, so no plan or proof counts them. They use only room that the
-books show as free, and a node drops them by itself before it would refuse a copy. If the copy that
-counts is lost, a mirror is promoted, and turns up as any unknown copy does.
-journal/shared-inputs.md says why.
+`Buffer.verdict` says whether a mirror may go, as for any copy. One that may is *spare*: its room
+counts as free, so no plan or proof need count it, and it yields to any other copy. One that may not
+is *kept*, and its room is booked. That lasts until the copy that counts is within reach again, or a
+mirror has been promoted, and has turned up as any unknown copy does.
+journal/one-deleter-for-each-copy.md says why.
 """
 
 import math
@@ -14,6 +15,8 @@ import numpy as np
 
 from carousel.core.buffer.copies import SHARED_CLAIMS, Buffer
 from carousel.core.buffer.store import NO_FILES, Copy, Store
+from carousel.core.buffer.table import UNKNOWN_S
+from carousel.core.buffer.verdicts import Verdict
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import Kind
@@ -34,11 +37,15 @@ class _Holder:
     peer: Peer
     mirrors: dict[int, TakeCopy] = field(default_factory=dict)  # by file: ordered or whole
     whole: set[int] = field(default_factory=set)  # of their numbers
-    size_bytes: int = 0
+    kept: set[int] = field(default_factory=set)  # likewise
 
-    def keep(self, mirrors: list[TakeCopy]) -> None:
-        self.mirrors = {it.file: it for it in mirrors}
-        self.size_bytes = sum([it.size for it in mirrors])
+    @property
+    def spare(self) -> list[TakeCopy]:
+        return [it for it in self.mirrors.values() if it.copy not in self.kept]
+
+    @property
+    def order(self) -> Mirrors:
+        return Mirrors(list(self.mirrors.values()), sorted(self.kept))
 
 
 class Mirroring:
@@ -54,8 +61,9 @@ class Mirroring:
         self._seen: object = None
 
     def told(self, store: Store, peer: Peer, news: MirrorsHeld) -> None:
-        holder = self._holders[store] = _Holder(peer, whole={it.copy for it in news.held})
-        holder.keep([*news.coming, *news.held])
+        whole = {it.copy for it in news.held}
+        self._holders[store] = _Holder(peer, whole=whole, kept=set(news.kept))
+        self._hold(store, [*news.coming, *news.held])
         self._seen = None
 
     def brings_within_reach(self, file: int, shunned: frozenset[str]) -> bool:
@@ -90,43 +98,74 @@ class Mirroring:
 
     def _look(self) -> object:
         """Return all that calls for a review at once when it changes."""
-        files, holders = self._mirrored, self._holders.items()
-        nodes = [(s.node.presence.state, s.node.peer, _lacks_room(s, its)) for s, its in holders]
-        is_hot = self._files.claims[files] >= SHARED_CLAIMS
-        return nodes, is_hot.tobytes(), self._buffer.index.holder[files].tobytes()
+        files = self._mirrored
+        nodes = [(s.node.presence.state, s.node.peer, _lacks_room(s)) for s in self._holders]
+        heat = np.searchsorted([1, SHARED_CLAIMS], self._files.claims[files], "right")
+        is_over = self._buffer.left_bytes < 0
+        return nodes, is_over, heat.tobytes(), self._buffer.index.holder[files].tobytes()
 
     def _review(self, search: bool) -> None:
-        holders = {s: its for s, its in self._holders.items() if its.peer == s.node.peer}
-        self._holders = holders
-        before = {store: dict(holder.mirrors) for store, holder in holders.items()}
-        for store, holder in holders.items():
-            holder.keep([it for it in holder.mirrors.values() if self._is_of_use(store, it)])
-            while holder.mirrors and _lacks_room(store, holder):
-                coldest = min(holder.mirrors, key=self._files.claims_at.__getitem__)
-                holder.keep([it for it in holder.mirrors.values() if it.file != coldest])
+        for store in [s for s, its in self._holders.items() if its.peer != s.node.peer]:
+            del self._holders[store]
+            self._buffer.book_mirrors(store, 0, store.kept_bytes + store.spare_mirror_bytes)
+        holders = self._holders.items()
+        before = {store: holder.order for store, holder in holders}
+        for store, holder in holders:
+            current = [it for it in holder.mirrors.values() if self._is_current(store, it)]
+            holder.kept = {it.copy for it in current if self._must_stay(store, holder, it)}
+            kept = holder.kept
+            self._hold(store, [x for x in current if x.copy in kept or self._is_of_use(store, x)])
+        self._yield_room()
         if search:
             self._order_more()
-        for store, holder in holders.items():
-            if holder.mirrors != before[store]:
-                self._context.send_eager(holder.peer, Mirrors(list(holder.mirrors.values())))
-        files = {file for holder in holders.values() for file in holder.mirrors}
+        for store, holder in holders:
+            if holder.order != before[store]:
+                self._context.send_eager(holder.peer, holder.order)
+        files = {file for _, holder in holders for file in holder.mirrors}
         self._mirrored = np.array(sorted(files), np.int32)
         self._offer_or_promote()
+
+    def _hold(self, store: Store, mirrors: list[TakeCopy]) -> None:
+        (holder := self._holders[store]).mirrors = {it.file: it for it in mirrors}
+        kept_bytes = sum([it.size for it in mirrors if it.copy in holder.kept])
+        self._buffer.book_mirrors(store, kept_bytes, sum([it.size for it in mirrors]) - kept_bytes)
+
+    def _yield_room(self) -> None:
+        """End spare mirrors, the least read first, while a share or the limit is passed."""
+        claims = self._files.claims_at
+        for store, holder in self._holders.items():
+            while holder.spare and (_lacks_room(store) or self._buffer.left_bytes < 0):
+                coldest = min(holder.spare, key=lambda it: claims[it.file])
+                self._hold(store, [it for it in holder.mirrors.values() if it is not coldest])
 
     def _staged(self, file: int) -> Copy | None:
         return self._buffer.by_file[file] if self._buffer.index.holder_at[file] else None
 
-    def _is_of_use(self, store: Store, mirror: TakeCopy) -> bool:
-        """A mirror has the bytes of the copy that it was made from, and perhaps of no later one."""
+    def _is_current(self, store: Store, mirror: TakeCopy) -> bool:
+        """Whether it has the bytes that the inventory now means by its file."""
         files, file = self._files, mirror.file
-        if not 0 <= file < len(files) or files.claims_at[file] < SHARED_CLAIMS:
+        if not 0 <= file < len(files):
             return False
-        if (mirror.size, mirror.edition) != (files.size.item(file), files.floor.item(file)):
+        floor = max(store.node.facts.copy_floor, self._context.catalog.site.loss_floor)
+        entry = files.size.item(file), files.floor.item(file)
+        return (mirror.size, mirror.edition) == entry and mirror.copy >= floor
+
+    def _must_stay(self, store: Store, holder: _Holder, mirror: TakeCopy) -> bool:
+        """A kept mirror is released only as an ordinary copy, whose delete waits for the log."""
+        copy = Copy(mirror.copy, mirror.file, mirror.size, store, self._context.now, UNKNOWN_S)
+        copy.whole = mirror.copy in holder.whole
+        verdict, was_kept = self._buffer.verdict(copy), mirror.copy in holder.kept
+        return verdict is Verdict.KEEP or (verdict is Verdict.RELEASED and was_kept)
+
+    def _is_of_use(self, store: Store, mirror: TakeCopy) -> bool:
+        """A mirror has the bytes of the copy that it was made from, and perhaps of no later one.
+        Readers wait for one that is coming, so its node must be up.
+        """
+        if self._files.claims_at[mirror.file] < SHARED_CLAIMS or store.node.facts.draining:
             return False
-        if mirror.copy < max(store.node.facts.copy_floor, self._context.catalog.site.loss_floor):
+        if not (store.node.up or mirror.copy in self._holders[store].whole):
             return False
-        original = self._staged(file)
-        return not store.node.facts.draining and (not original or original.id == mirror.source_copy)
+        return not (original := self._staged(mirror.file)) or original.id == mirror.source_copy
 
     def _order_more(self) -> None:
         context, claims, stores = self._context, self._files.claims, self._buffer.stores
@@ -159,39 +198,54 @@ class Mirroring:
         others = [(s, its) for s, its in holders if s is not old.store]
         others = [(s, its) for s, its in others if (s, old.file) not in self._resting]
         others = [(s, its) for s, its in others if old.file not in its.mirrors]
-        fit = [it for it in others if _spare_bytes(*it) >= old.size]
-        fit.sort(key=lambda it: (it[0].node.domain == old.store.node.domain, -_spare_bytes(*it)))
+        fit = [it for it in others if _free_bytes(it[0]) >= old.size]
+        fit.sort(key=lambda it: (it[0].node.domain == old.store.node.domain, -_free_bytes(it[0])))
         for store, holder in fit[:count]:
+            if old.size > self._buffer.left_bytes:
+                return
             self._resting[store, old.file] = self._context.now + old.size / REMADE_BYTES_PER_S
             mirror = self._buffer.order_to_take(self._context.new_id(), old)
-            holder.keep([*holder.mirrors.values(), mirror])
+            self._hold(store, [*holder.mirrors.values(), mirror])
 
     def _offer_or_promote(self) -> None:
         """A node has a reader wait for a mirror that is coming. For a crowd of workers, the
         original is offered last until all have come, so that it sends to the mirrors first.
         """
-        context, by_file = self._context, defaultdict[int, list[tuple[Store, int]]](list)
+        context, by_file = self._context, defaultdict[int, list[tuple[Store, TakeCopy]]](list)
         for store, holder in self._holders.items():
             for mirror in holder.mirrors.values() if store.node.up else ():
-                by_file[mirror.file].append((store, mirror.copy))
+                by_file[mirror.file].append((store, mirror))
         since = context.now - context.durations.mirror_check_s
         self._promoted_at = {file: at for file, at in self._promoted_at.items() if at > since}
-        sources, promoting = {}, set[int]()
+        sources, kept_files, promoting = {}, set[int](), set[int]()
         for file, mirrors in by_file.items():
-            whole = [(store, copy) for store, copy in mirrors if copy in self._holders[store].whole]
             if original := self._staged(file):
-                if not original.store.node.up:
-                    mirrors = whole
-                elif mirrors == whole or self._workers <= 2 * len(mirrors):
-                    mirrors = [*whole, (original.store, original.id)]
-                sources[original.id] = [(store.name, copy) for store, copy in mirrors]
-            elif whole and not self._awaits_a_listing():
+                sources[original.id] = self._sources(original, mirrors)
+            if kept := [(s, it) for s, it in mirrors if it.copy in self._holders[s].kept]:
+                kept_files.add(file)
+            if kept and not self._may_return(file, original):
                 promoting.add(file)
                 if file not in self._promoted_at:
-                    (store, copy), self._promoted_at[file] = whole[0], context.now
-                    context.send_eager(self._holders[store].peer, PromoteMirror(copy))
-        mirror_bytes = {store: it.size_bytes for store, it in self._holders.items()}
-        self._buffer.offer_mirrors(sources, mirror_bytes, promoting)
+                    (store, mirror), self._promoted_at[file] = kept[0], context.now
+                    context.send_eager(self._holders[store].peer, PromoteMirror(mirror.copy))
+        self._buffer.offer_mirrors(sources, kept_files, promoting)
+
+    def _sources(self, old: Copy, mirrors: list[tuple[Store, TakeCopy]]) -> list[tuple[str, int]]:
+        alike = [(store, it.copy) for store, it in mirrors if it.source_copy == old.id]
+        whole = [(store, copy) for store, copy in alike if copy in self._holders[store].whole]
+        if not old.store.node.up:
+            alike = whole
+        elif alike == whole or self._workers <= 2 * len(alike):
+            alike = [*whole, (old.store, old.id)]
+        return [(store.name, copy) for store, copy in alike]
+
+    def _may_return(self, file: int, original: Copy | None) -> bool:
+        """Whether to wait for the copy that counts, which tasks may be reading in place. Only the
+        readers of a hot file are sent to its mirrors meanwhile.
+        """
+        if original:
+            return self._files.claims_at[file] >= SHARED_CLAIMS
+        return bool(self._files.claims_at[file]) and self._awaits_a_listing()
 
     def _awaits_a_listing(self) -> bool:
         """Whether a new leader may yet hear of an original."""
@@ -204,10 +258,10 @@ def _mirrors_for(claims: int, workers: int) -> int:
     return min(max(1 + claims // CLAIMS_PER_MIRROR, by_workers), MOST_MIRRORS)
 
 
-def _lacks_room(store: Store, holder: _Holder) -> bool:
+def _lacks_room(store: Store) -> bool:
     """A node has no room in a new leader's books until it has confirmed its share."""
-    return bool(store.node.usable_bytes) and _spare_bytes(store, holder) < 0
+    return bool(store.node.usable_bytes) and _free_bytes(store) < 0
 
 
-def _spare_bytes(store: Store, holder: _Holder) -> int:
-    return store.room_bytes - store.used_bytes - holder.size_bytes
+def _free_bytes(store: Store) -> int:
+    return store.room_bytes - store.used_bytes - store.spare_mirror_bytes

@@ -21,6 +21,7 @@ def needs_of(context: Context, buffer: Buffer, asked: OnlineFiles, knows_copies:
         floors = look_up(catalog.files.floor, files)
         is_current = are_known(catalog.files, files) & (rows["copy"] >= floors)
         is_booked = look_up(buffer.counted, files) | np.isin(files, buffer.leaving())
+        is_booked |= np.isin(files, list(buffer.stood_in_for))
         needs[~is_booked] = Need.NONE
         needs[~is_booked & (look_up(catalog.files.claims, files) > 0)] = Need.SPARE
         needs[~is_current] = Need.NONE

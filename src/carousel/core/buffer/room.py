@@ -20,12 +20,13 @@ class Room:
         self.packing = False
         self.pacing = Pacing()
         self._most_bytes = math.inf  # under the operator's limit, on the books of all nodes
+        self._most_with_mirrors = math.inf  # they leave an absent node its part of that limit
         self._open: list[Store] = []
         self._turn = 0
         self._seen: object = None
         self.mirrored: dict[int, list[tuple[str, int]]] = {}  # by copy: each node and copy to read
         self.promoting: set[int] = set()  # lost files whose mirrors spare a read from tape
-        self._mirror_bytes: dict[Store, int] = {}  # which count as free
+        self.stood_in_for: set[int] = set()  # files of which only mirrors are within reach
 
     @property
     def free_bytes(self) -> int:
@@ -46,14 +47,20 @@ class Room:
         nodes, limit = self._context.nodes, self._context.catalog.site.buffer_limit_bytes
         aside = [store.aside for store in self.stores] if limit is not None else []
         rooms = [(n.usable_bytes, n.target_bytes, n.given_up) for n in nodes]
-        seen = (limit, rooms, list(map(len, aside)))
+        absent_bytes = sum([it.spare_mirror_bytes for it in self.stores if it.node.given_up])
+        seen = (limit, rooms, list(map(len, aside)), absent_bytes)
         if seen == self._seen:
             return False
         self._seen = seen
-        aside_bytes = sum(map(bytes_of, aside))
+        aside_bytes = sum(map(bytes_of, aside)) + absent_bytes
         self._most_bytes = math.inf if limit is None else limit - aside_bytes
         good = [node for node in nodes if not node.given_up and node.target_bytes]
         self.shares = under_limit([node.target_bytes for node in good], limit)
+        self._most_with_mirrors = self._most_bytes
+        if limit is not None:
+            absent = [node.facts.share_bytes for node in nodes if node.given_up]
+            parts = under_limit([node.target_bytes for node in good] + absent, limit)
+            self._most_with_mirrors = min(self._most_bytes, limit - sum(parts[len(good) :]))
         self._open = []
         for node, share_bytes in zip(good, self.shares, strict=True):
             store = self.store(node.facts.id)
@@ -64,18 +71,23 @@ class Room:
         return True
 
     @property
-    def mirror_bytes(self) -> int:
-        """The part of `free_bytes` that mirrors use. A read that takes it ends a mirror."""
-        return sum(self._mirror_bytes.values())
+    def held_bytes(self) -> int:
+        return sum([store.held_bytes for store in self.stores])
+
+    @property
+    def left_bytes(self) -> float:
+        """What the operator's limit leaves for further mirrors."""
+        spare = [store.spare_mirror_bytes for store in self.stores if not store.node.given_up]
+        return self._most_with_mirrors - self.used_bytes - sum(spare)
+
+    def book_mirrors(self, store: Store, kept_bytes: int, spare_bytes: int) -> None:
+        self._charge(store, kept_bytes - store.kept_bytes)
+        store.kept_bytes, store.spare_mirror_bytes = kept_bytes, spare_bytes
 
     def offer_mirrors(
-        self,
-        mirrored: dict[int, list[tuple[str, int]]],
-        mirror_bytes: dict[Store, int],
-        promoting: set[int],
+        self, mirrored: dict[int, list[tuple[str, int]]], kept: set[int], promoting: set[int]
     ) -> None:
-        self.mirrored, self.promoting = mirrored, promoting
-        self._mirror_bytes = {store: size for store, size in mirror_bytes.items() if size}
+        self.mirrored, self.stood_in_for, self.promoting = mirrored, kept, promoting
 
     def mirrors_for(self, copy: int, turn: int) -> tuple[tuple[str, int], ...]:
         """Return two sources of a staged copy's bytes, so that turns spread over all of them."""
@@ -95,6 +107,10 @@ class Room:
     def forgive(self, store: Store) -> None:
         self._seen = None
 
+    def _charge(self, store: Store, size_bytes: int) -> None:
+        store.used_bytes += size_bytes
+        self.used_bytes += size_bytes
+
     def _choose(self, size: int) -> Store | None:
         """Choose the emptier of the next two nodes, which spreads the bytes and the traffic."""
         stores = self._open
@@ -109,9 +125,9 @@ class Room:
             )
         elif other.used_bytes * store.room_bytes < store.used_bytes * other.room_bytes:
             store = other
-        mirrors = self._mirror_bytes
-        if store in mirrors and store.used_bytes + mirrors[store] + size > store.room_bytes:
-            store = max(stores, key=lambda s: s.room_bytes - s.used_bytes - mirrors.get(s, 0))
+        mirror_bytes = store.spare_mirror_bytes
+        if mirror_bytes and store.used_bytes + mirror_bytes + size > store.room_bytes:
+            store = max(stores, key=lambda s: s.room_bytes - s.used_bytes - s.spare_mirror_bytes)
         if store.used_bytes + size > store.room_bytes:
             store = max(stores, key=lambda store: store.room_bytes - store.used_bytes)
             if store.used_bytes + size > store.room_bytes:

@@ -70,6 +70,8 @@ class Store:
         self.copies: dict[int, Copy] = {}
         self.used_bytes = 0
         self.room_bytes = 0
+        self.kept_bytes = 0  # of `used_bytes`: mirrors that stand in for copies out of reach
+        self.spare_mirror_bytes = 0  # the other mirrors, as last heard. Their room counts as free
         self.marked: dict[int, Copy] = {}  # for deletion, with no delete on this connection yet
         self.deleting = 0  # how many of its copies are
         self.aside = NO_ROWS  # its whole copies while it is down, off the books
@@ -84,6 +86,12 @@ class Store:
     def untidy(self) -> bool:
         """Whether some of its copies may be waiting for their turn to be deleted."""
         return self.unsearched or bool(len(self.unclaimed) or len(self.surplus))
+
+    @property
+    def held_bytes(self) -> int:
+        """With the spare mirrors, but for those whose room has just been booked."""
+        left_bytes = 0 if self.node.given_up else max(self.room_bytes - self.used_bytes, 0)
+        return self.used_bytes + min(self.spare_mirror_bytes, left_bytes)
 
     def resize(self, room_bytes: int) -> None:
         self.room_bytes = room_bytes

@@ -152,7 +152,7 @@ class Figures:
             drives_busy=sum(state not in ("idle", "down") for state in drives),
             slots=sum(map(_slots, pools)),
             slots_busy=sum(map(_busy, pools)),
-            buffer_bytes=of.buffer.used_bytes,
+            buffer_bytes=of.buffer.held_bytes,
             buffer_by_campaign={
                 of.queues.all[c].campaign.name: min(total, staged_bytes)
                 for c, total in count.staged_by_campaign.items()
@@ -380,7 +380,7 @@ class Figures:
         return s.BufferStatus(
             cap_bytes=self._context.settings.cap_bytes,
             usable_bytes=buffer.room_bytes,
-            staged_bytes=buffer.used_bytes - arriving_bytes,
+            staged_bytes=buffer.held_bytes - arriving_bytes,
             arriving_bytes=arriving_bytes,
             shared_bytes=min(count.shared_bytes, buffer.used_bytes - arriving_bytes),
             files=sum(store.count() for store in buffer.stores),
@@ -498,7 +498,7 @@ class Figures:
         )
 
     def _node(self, node: LiveNode) -> s.NodeStatus:
-        facts, used_bytes = node.facts, self._of.buffer.store(node.facts.id).used_bytes
+        facts, held_bytes = node.facts, self._of.buffer.store(node.facts.id).held_bytes
         state: Literal["up", "away", "written_off", "draining", "drained", "destroyed"] = "up"
         if facts.standing != "good":
             state = facts.standing
@@ -512,7 +512,7 @@ class Figures:
             rack=node.rack,
             state=state,
             share_bytes=facts.share_bytes,
-            buffer_bytes=used_bytes,
+            buffer_bytes=held_bytes,
             output_bytes=node.output_bytes,
             output_limit_bytes=node.output_limit_bytes,
             deletes_written_off_at=facts.deletes_written_off_at,
