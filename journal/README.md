@@ -243,6 +243,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [one-scheduler-drives](one-scheduler-drives.md) | One scheduler: the rules for drives |
 | [trials-of-blame](trials-of-blame.md) | Trials that judge blame |
 | [serpentine-order](serpentine-order.md) | The order of reads on serpentine tape |
+| [one-deleter-for-each-copy](one-deleter-for-each-copy.md) | Mirrors and the site's disk under the first promise, and a check at each use |
 | [shared-inputs](shared-inputs.md) | Shared inputs with default settings |
 | [tasks-that-share-a-file](tasks-that-share-a-file.md) | Tasks that share a file go to one worker |
 | [serpentine-bound](serpentine-bound.md) | A bound on serpentine tape |

@@ -15,6 +15,7 @@ is_plain() { [[ ${1#"$root"} =~ ^[A-Za-z0-9/._+=-]+$ ]]; }
 
 # Sets `draft`, where a file's copy is written, and `note`, which names the request that fetched it.
 # A copy counts only for that request, since the file may have been written anew before the next.
+# A note is named after its copy's inode, so it can be written before the copy is in its place.
 # Each has its own draft, since a gateway that was paused may still write beside its standby.
 locate() {
     stem=$root/.carousel-scratch/$(sha256sum <<<"$1" | cut -c -32)
@@ -32,8 +33,9 @@ tidy_afterwards() {
 fetch() {
     is_plain "$1" && locate "$1" && mkdir "$gate" || return
     if hsi -q "get $draft : ${1#"$root"}" >&2 && mv "$draft" "$gate/copy" && mkdir -p "${1%/*}" &&
+        inode=$(stat -c %i "$gate/copy") && echo "$CAROUSEL_REQUEST" >"$note$inode" &&
         close_other_gates && mv "$gate/copy" "$1"; then
-        echo "$CAROUSEL_REQUEST" >"$note" && rm -rf -- "$gate"
+        rm -rf -- "$gate"
     else
         [[ ! -d $gate ]] && fetch "$1"
     fi
@@ -44,7 +46,9 @@ close_other_gates() {
 }
 
 is_fetched() {  # by this request or, if a poll names none, by any
-    [[ -f $1 ]] && locate "$1" && [[ -f $note && $(<"$note") == "$CAROUSEL_REQUEST"* ]]
+    [[ -f $1 && -z $CAROUSEL_REQUEST ]] && return
+    [[ -f $1 ]] && locate "$1" && note+=$(stat -c %i "$1") &&
+        [[ -f $note && $(<"$note") == "$CAROUSEL_REQUEST" ]]
 }
 
 case $verb in

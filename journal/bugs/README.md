@@ -1166,6 +1166,25 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [restore-forgets-a-hold](restore-forgets-a-hold.md) | A restore freed the copies that a `collect` was holding |
 | [checker-sees-rereads-under-load](checker-sees-rereads-under-load.md) | The checker reported second reads that never happened, on a loaded machine |
 | [kept-mapping-sees-next-input](kept-mapping-sees-next-input.md) | A mapping that a function kept showed the next task's input |
+| [srun-writes-to-the-archive](srun-writes-to-the-archive.md) | A program that a task started with `srun` overwrote an archived file |
+| [waiting-task-commits-on-evicted-file](waiting-task-commits-on-evicted-file.md) | A task that changed runner while it waited committed on a stub's zeros |
+| [rotten-private-copy-passes-on](rotten-private-copy-passes-on.md) | 19 of 40 tasks committed on a private copy that had rotted |
+| [function-gets-edited-sent-file](function-gets-edited-sent-file.md) | A function's tasks got a sent file as an earlier task had edited it |
+| [rot-that-was-found-is-pinned-again](rot-that-was-found-is-pinned-again.md) | In a plain folder with no checksums, rot that a node had found was pinned as the truth |
+| [last-mirror-is-deleted-while-claimed](last-mirror-is-deleted-while-claimed.md) | With the original's node dead, the last mirror went once fewer than 8 tasks claimed its file |
+| [full-node-drops-the-only-mirror](full-node-drops-the-only-mirror.md) | New reads pushed out the only copy within reach of a file that 70 tasks claimed |
+| [mirrors-pass-the-buffers-limit](mirrors-pass-the-buffers-limit.md) | Mirrors took the buffers past `limit --buffer` while a node was away |
+| [status-leaves-mirrors-out](status-leaves-mirrors-out.md) | `status` gave 5 MB while the buffers held 15 |
+| [hung-mirror-stops-every-worker](hung-mirror-stops-every-worker.md) | All workers waited for a mirror on a disk that hung |
+| [paused-node-of-mirrored-file-holds-all-slots](paused-node-of-mirrored-file-holds-all-slots.md) | Readers of a mirrored bundle kept all slots for 30 s when its node was paused |
+| [failed-poll-leaves-files-online](failed-poll-leaves-files-online.md) | A poll that failed for 4 s left files online for good, outside the cap |
+| [unmounted-node-releases-sound-files](unmounted-node-releases-sound-files.md) | One node lacked the site's mount, and sound, claimed files were released |
+| [hard-link-releases-claimed-file](hard-link-releases-claimed-file.md) | A file was released under a task that read it by another name |
+| [hung-release-keeps-other-files](hung-release-keeps-other-files.md) | One hung release kept the rest of its batch online for over five minutes |
+| [library-check-removes-claimed-file](library-check-removes-claimed-file.md) | `library check` removed a file from under its task |
+| [hpss-reads-lost-nodes-files-again](hpss-reads-lost-nodes-files-again.md) | With hpss.sh, a lost node's files were fetched again, and replaced under their tasks |
+| [library-reads-lost-nodes-files-again](library-reads-lost-nodes-files-again.md) | The simulated library read a lost node's files from tape, though they were online |
+| [hpss-kill-leaves-a-file-online](hpss-kill-leaves-a-file-online.md) | A cancel between hpss.sh's last move and its note left the file online for good |
 | [site-disk-released-by-many](site-disk-released-by-many.md) | The site's disk: a claimed file was released, and a stub passed for its file |
 | [members-and-copies-outlive-changes](members-and-copies-outlive-changes.md) | Members and local copies outlived changes of the archive |
 | [snakemake-deletes-local-file](snakemake-deletes-local-file.md) | Snakemake deleted a user's input |

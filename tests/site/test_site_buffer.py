@@ -9,7 +9,7 @@ import threading
 import pytest
 
 from carousel.client import Client
-from carousel.tape import online_files
+from carousel.tape import online_files, permits
 from tests.support.bench import needs_namespaces
 from tests.support.clusters import Shell, write_files
 from tests.support.exports import tree
@@ -113,3 +113,13 @@ def test_a_task_whose_input_is_evicted_does_not_commit_and_the_file_is_recalled_
         eventually(lambda: not hsm.online())
     assert tree(tmp_path / "out") == {"sum": sum_of(data)}
     assert (tmp_path / "began").read_text() == "\n\n" and hsm.calls("stage") == ["a", "a"]
+
+
+def test_library_check_leaves_a_disk_alone_that_is_in_use(tmp_path):
+    hsm = start_on_hsm(carousel := Shell(tmp_path), {"a": b"raw"})
+    carousel("library", "check", "/a")
+    (folder := hsm.root / online_files.FOLDER).mkdir()
+    permits.issue(f"{folder}/{carousel.site.cluster.id}.permit.", "tape")
+    with pytest.raises(AssertionError, match="carousel get /a"):
+        carousel("library", "check", "/a")
+    assert hsm.calls("release") == ["a"]

@@ -6,7 +6,7 @@ import zlib
 import pytest
 from msgspec.structs import replace
 
-from carousel.errors import BadInput, Corrupt, NoRoom
+from carousel.errors import BadInput, Corrupt, NoRoom, Unavailable
 from carousel.protocol import storage as m
 from carousel.protocol.base import NO_CHECKSUM
 from carousel.protocol.room import Mirrors, MirrorsHeld, TakeCopy
@@ -122,3 +122,10 @@ async def test_a_node_with_pins_does_not_start_with_a_buffer_of_its_own(rig, hsm
     site = init.save(rig.site.folder, replace(rig.site.cluster, tape=tape))
     with pytest.raises(BadInput, match="once the buffer is empty"):
         await node.run(site, "s1", site.data("s1"))
+
+
+async def test_a_node_that_lacks_the_mount_blames_itself_and_not_the_file(rig, hsm):
+    hsm.root.rename(hsm.folder / "elsewhere")
+    hsm.root.mkdir()
+    with pytest.raises(Unavailable, match="not mounted"):
+        await rig.tape.pull(read_of(1, CONTENTS["a"]), source(f"file://{hsm.root}/a"))

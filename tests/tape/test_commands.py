@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import os
+import shutil
 import subprocess
 from functools import partial
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -311,3 +313,29 @@ async def test_a_stage_that_is_run_again_recalls_no_released_file(tmp_path, caus
         (tmp_path / "go").touch()
         await settled(site, request, [bad])
     assert not os.path.exists(first)
+
+
+async def test_a_copy_of_the_hpss_script_shows_even_if_its_stage_is_killed(tmp_path, monkeypatch):
+    install(tmp_path, monkeypatch, "hsi", HSI)
+    killed = f'#!/bin/sh\n{shutil.which("mv")} "$@"; case $1 in */copy) kill -9 $PPID;; esac\n'
+    (tmp_path / "bin/mv").write_text(killed)
+    (tmp_path / "bin/mv").chmod(0o755)
+    (tmp_path / "root/.carousel-scratch").mkdir()
+    (tmp_path / "tape/raw/a").write_text("bytes")
+    config = example("hpss.sh", tmp_path, ["stage", "poll", "release"])
+    async with contextlib.aclosing(CommandsAdapter(config, tmp_path)) as site:
+        request = await site.stage(paths := [site.path_of("/raw/a")])
+        for asker in (request, ""):
+            assert (await settled(site, asker, paths))[0].state == "on_disk"
+
+
+async def test_the_hpss_script_does_not_fetch_a_listed_file_again(tmp_path, monkeypatch):
+    install(tmp_path, monkeypatch, "hsi", HSI + 'echo get >> "$SITE/gets"\n')
+    (tmp_path / "root/.carousel-scratch").mkdir()
+    (tmp_path / "tape/raw/a").write_text("bytes")
+    config = example("hpss.sh", tmp_path, ["stage", "poll", "release"])
+    async with contextlib.aclosing(CommandsAdapter(config, tmp_path)) as site:
+        await settled(site, await site.stage(paths := [site.path_of("/raw/a")]), paths)
+        site.online = Mock(permit=None, has=lambda _: True, record=AsyncMock(return_value=paths))
+        assert (await settled(site, await site.stage(paths), paths))[0].state == "on_disk"
+    assert (tmp_path / "gets").read_text() == "get\n"

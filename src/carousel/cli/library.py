@@ -143,11 +143,17 @@ def check(
     import asyncio
     import contextlib
 
+    from carousel.tape import online_files
     from carousel.tape.adapters import adapter_for
     from carousel.tape.gateway import check as checking
 
     site = Site(cluster)
     wait_s, tape = units.parse_duration(wait), _gateway(site, name)
+    if (root := site.cluster.site_buffer) and online_files.is_in_use(root, site.cluster.id):
+        raise BadInput(
+            f"{root} is this cluster's buffer, so a check could release a file that tasks read. "
+            f"Have the cluster read the file: carousel get {shlex.quote(file)}"
+        )
 
     async def try_out() -> checking.Outcome:
         async with contextlib.aclosing(adapter_for(tape, site.folder)) as adapter:

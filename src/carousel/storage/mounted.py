@@ -104,6 +104,17 @@ async def stat(root: str, path: str) -> os.stat_result:
     return await _patiently(functools.partial(os.stat, path), root, path)
 
 
+async def is_empty(root: str) -> bool:
+    """Whether the root is missing, or looks like a mount point with nothing on it."""
+
+    def look() -> bool:
+        with contextlib.suppress(FileNotFoundError), os.scandir(root) as entries:
+            return next(entries, None) is None
+        return True
+
+    return await _patiently(look, root, root)
+
+
 def _open(root: str, path: str, own: Sequence[Path]) -> tuple[FileIO, int]:
     with contextlib.ExitStack() as undo:
         file = undo.enter_context(FileIO(path))

@@ -17,7 +17,7 @@ from pathlib import Path
 from carousel.common import streams, waits
 from carousel.common.eventlog import EventLog
 from carousel.config import CommandsConfig, Site, StorageConfig
-from carousel.errors import BadInput, Conflict, Corrupt
+from carousel.errors import BadInput, Conflict, Corrupt, Unavailable
 from carousel.protocol.base import NO_CHECKSUM, Message
 from carousel.protocol.storage import Copy
 from carousel.storage import mounted
@@ -64,6 +64,11 @@ class PinBuffer(Buffer):
                 await waits.in_thread(partial(arrival.pin, path, size, found, adler32))
         except (OSError, Corrupt) as error:
             raise self.arrived(arrival) or disk.operating(error) from None
+        except mounted.Unreadable as error:
+            self.arrived(arrival)
+            if isinstance(error.__cause__, FileNotFoundError) and await mounted.is_empty(root):
+                raise Unavailable(f"{root} is not mounted on this storage node") from None
+            raise
         except BaseException:
             self.arrived(arrival)
             raise

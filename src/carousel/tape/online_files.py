@@ -6,13 +6,16 @@ the cluster, and names all that may be released. The tape service on duty keeps 
 which of the files are still needed. journal/site-buffer.md says why.
 
 No file is released while a stage that names it can still take effect. That holds for the service's
-own stages by `staging`, and for other services' by `permits`.
+own stages by `staging`, and for other services' by `permits`. Each name of a file has an entry, and
+only the last to leave the list releases the file.
 """
 
 import asyncio
 import contextlib
 import hashlib
+import itertools
 import logging
+import math
 import os
 import re
 import time
@@ -21,7 +24,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -39,12 +42,23 @@ log = logging.getLogger(__name__)
 FOLDER = ".carousel-online"  # in the root, with a folder for each cluster
 ASK_S, LEAST_ASK_S, ASK_S_PER_FILE = 1.0, 0.05, 1e-5  # the second is for when a read waits
 RELOAD_S = 60.0  # a relieved service may have listed a file at its last moment
-PATHS_PER_CALL = (200, 16, 1)  # by failures so far, since one file may be the reason
-CALLS_AT_ONCE = 4
+# An entry outlasts polls that fail for so long, since its recall may be under way all the same.
+UNKNOWN_S = 6 * 3_600.0
 QUIET_CHECKS = 8  # for another service's commands to end, before an alarm
 RELEASE_AGAIN = Backoff(1, 30)
-_NAME = re.compile(r"([0-9a-f]{32})" + r"_(-?\d{1,19})" * 5)
+_NAME = re.compile(r"([0-9a-f]{32})" + r"_(-?\d{1,19})" * 5 + r"(?:_(\d{1,20}))?")
 _STILL_COMING = "its recall is no longer wanted, and has been neither served nor cancelled"
+
+
+class _Lane(NamedTuple):
+    paths: int  # in one call
+    calls: int  # at once
+    patience_s: float
+
+
+# By a file's failures so far. One file may fail or hang its call, and must not keep the others
+# online for five minutes.
+LANES = _Lane(200, 4, 30), _Lane(16, 16, 20), _Lane(1, 32, 20), _Lane(1, 4, 600)
 
 
 class SiteCalls(Protocol):
@@ -70,13 +84,15 @@ class _Entry:
     key: str  # a hash of the path
     row: tuple[int, int, int, int]  # the latest read's copy, file, size and edition
     adler32: int = NO_CHECKSUM
+    inode: int = 0  # if the file had one when it was listed
     stored: str = ""  # its name on the disk; none while it is only reserved
     path: str = ""  # read from the link when needed
     readers: int = 0
-    is_bad: bool = False  # it is not what the inventory describes, so it must be recalled anew
+    is_bad: bool = False  # its bytes are not the inventory's, so it must be recalled anew
     is_leaving: bool = False
     failures: int = 0
     retry_at: float = 0
+    unknown_since: float = math.inf  # its polls have failed since then
 
     @property
     def size(self) -> int:
@@ -84,7 +100,7 @@ class _Entry:
 
     @property
     def name(self) -> str:
-        return "_".join(map(str, (self.key, *self.row, self.adler32)))
+        return "_".join(map(str, (self.key, *self.row, self.adler32, self.inode)))
 
     @property
     def is_idle(self) -> bool:
@@ -94,6 +110,10 @@ class _Entry:
     def is_going(self) -> bool:
         """Whether a new read must wait for its release."""
         return self.is_leaving or (self.is_bad and not (self.readers or self.failures))
+
+    def is_outdated_by(self, read: Read) -> bool:
+        is_same_file = bool(self.stored) and self.row[1] == read.file
+        return is_same_file and self.row[2:] != (read.size, read.floor)
 
 
 class OnlineList:
@@ -110,6 +130,7 @@ class OnlineList:
         self.permit = self._issued = ""  # the second is newer while this service takes over
         self.on_change: Callable[[], None] = lambda: None  # of the room, or of the obstacles
         self._entries: dict[str, _Entry] = {}
+        self._by_inode: dict[int, list[_Entry]] = {}
         self._used_bytes = 0
         self._limit_bytes: int | None = None  # none unless this service is on duty
         self._term = 0  # rises when the leader's earlier answers lapse
@@ -119,7 +140,8 @@ class OnlineList:
         self._summed: list[_Entry] = []  # whose checksums have yet to be stored
         self._answer: asyncio.Future[FileNeeds | None] | None = None
         self._is_starved, self._was_starved = asyncio.Event(), False
-        self._disk, self._calls = asyncio.Lock(), asyncio.Semaphore(CALLS_AT_ONCE)
+        self._disk = asyncio.Lock()
+        self._calls = {lane: asyncio.Semaphore(lane.calls) for lane in LANES}
 
     def obstacles(self) -> list[Obstacle]:
         found = [Obstacle("unreachable", self._unreadable, [])] if self._unreadable else []
@@ -146,11 +168,28 @@ class OnlineList:
         for path, read in reads:
             entry = self._entries.get(_key_of(path))
             left_bytes -= (more_bytes := read.size - (entry.size if entry else 0))
-            if (entry and entry.is_going) or not is_open or (more_bytes > 0 > left_bytes):
+            if is_outdated := bool(entry and entry.is_outdated_by(read)):
+                self.condemn(path)
+            if (
+                is_outdated
+                or (entry and entry.is_going)
+                or not is_open
+                or (more_bytes > 0 > left_bytes)
+            ):
                 self._is_starved.set()
                 break
             count += 1
         return count
+
+    def has(self, path: str) -> bool:
+        """Whether the file is listed, and may be pinned if it is online."""
+        entry = self._entries.get(_key_of(path))
+        return bool(entry and entry.stored and not entry.is_going)
+
+    def condemn(self, path: str) -> None:
+        """The file has the wrong size or checksum. No other failure releases a claimed file."""
+        if entry := self._entries.get(_key_of(path)):
+            entry.is_bad = True
 
     def reserve(self, path: str, read: Read) -> None:
         """Count a file that `admits` has let in, until `done`.
@@ -169,19 +208,30 @@ class OnlineList:
     async def record(self, paths: Sequence[str], offline: Collection[str]) -> set[str]:
         """Durably list the `offline` ones among these files, and return those that may be recalled.
 
-        A file whose reservation has ended may not.
+        A file whose reservation has ended may not. Another name of a listed file is listed too.
         """
         found = filter(None, (self._entries.get(_key_of(path)) for path in paths))
-        entries = [it for it in found if it.readers and (it.stored or it.path in offline)]
-        for entry in entries:
+        reserved = [it for it in found if it.readers]
+        for entry in reserved:
             entry.readers += 1  # its read may be handed back meanwhile
         try:
+            inodes = await waits.in_thread(lambda: [_inode_of(it.path) for it in reserved])
+            for entry, inode in zip(reserved, inodes, strict=True):
+                self._set_inode(entry, inode)
+            entries = [it for it in reserved if it.stored or it.path in offline]
+            listed = set(entries)
+            for entry in (it for it in reserved if it not in listed):
+                twins = [it for it in self._twins(entry) if it.stored or it in listed]
+                if twins and entry.inode in await waits.in_thread(partial(self._inodes_now, twins)):
+                    entries.append(entry)
+            while any(twin.is_leaving for entry in entries for twin in self._twins(entry)):
+                await asyncio.sleep(LEAST_ASK_S)
             await self._store(entries)
             return {entry.path for entry in entries}
         except OSError as error:
             raise NotDone(Unavailable(self._explain(error))) from None
         finally:
-            for entry in entries:
+            for entry in reserved:
                 self._leave(entry)
 
     def done(self, path: str, read: Read, failure: ReadFailure | None) -> None:
@@ -191,8 +241,6 @@ class OnlineList:
             entry.adler32, entry.is_bad = read.adler32, False
             if entry.stored and entry.stored != entry.name:
                 self._summed.append(entry)
-        elif failure.cause == "media":
-            entry.is_bad = True
         self._leave(entry)
 
     async def is_revoked(self, permit: str) -> bool:
@@ -240,7 +288,7 @@ class OnlineList:
         if term != self._term:
             return None
         self._limit_bytes, now, staging = limit_bytes, time.monotonic(), self._site.staging()
-        going = defaultdict[int, list[_Entry]](list)
+        going = list[_Entry]()
         for (entry, row), need in zip(asked.items(), needs, strict=True):
             if entry.row is not row or not entry.is_idle or entry.key not in self._entries:
                 continue
@@ -249,33 +297,41 @@ class OnlineList:
             elif entry.path in staging:
                 continue
             elif (need != Need.BOOKED or entry.is_bad) and now >= entry.retry_at:
-                entry.is_leaving = True
-                going[PATHS_PER_CALL[min(entry.failures, len(PATHS_PER_CALL) - 1)]].append(entry)
-        for most, entries in going.items():
-            for first in range(0, len(entries), most):
-                tasks.create_task(self._release(entries[first : first + most], term))
+                going.append(entry)
+        self._let_go(going, tasks, term)
         summed, self._summed = self._summed, []
         return await self._store(summed)
 
-    async def _release(self, entries: list[_Entry], term: int) -> None:
+    def _let_go(self, going: list[_Entry], tasks: asyncio.TaskGroup, term: int) -> None:
+        """An entry leaves with no release if another name of its file stays on the list."""
+        by_lane, unneeded, spare = defaultdict[_Lane, list[_Entry]](list), set(going), []
+        for entry in going:
+            staying = [it for it in self._twins(entry) if not (it in unneeded or it.is_leaving)]
+            if not staying:
+                by_lane[LANES[min(entry.failures, len(LANES) - 1)]].append(entry)
+            elif any(it.stored for it in staying):
+                spare.append(entry)
+        for entry in itertools.chain(spare, *by_lane.values()):
+            entry.is_leaving = True
+        if spare:
+            tasks.create_task(self._leave_list(spare, None, term))
+        for lane, entries in by_lane.items():
+            for first in range(0, len(entries), lane.paths):
+                tasks.create_task(self._leave_list(entries[first : first + lane.paths], lane, term))
+
+    async def _leave_list(self, entries: list[_Entry], lane: _Lane | None, term: int) -> None:
+        """Take entries off the list, after their release in this lane."""
         troubles: dict[_Entry, str] = {}
         try:
-            async with self._calls:
-                await waits.in_thread(partial(self._read_paths, entries))
-                news = await self._site.poll("", [it.path for it in entries if it.path])
-                states = {it: news[it.path].state for it in entries if it.path}
-                troubles = {it: _STILL_COMING for it in states if states[it] == "waiting"}
-                paths = [it.path for it in states if states[it] in ("on_disk", "failed")]
-                # A file that never existed fails its poll, and would fail its release.
-                paths = await waits.in_thread(lambda: list(filter(_may_exist, paths)))
-                if term != self._term or not self._hears_leader():
-                    return
-                if paths:
-                    await self._site.release("", paths)
+            if lane:
+                async with self._calls[lane], asyncio.timeout(lane.patience_s):
+                    if not await self._release(entries, term, troubles):
+                        return
             await self._remove([entry for entry in entries if entry not in troubles])
         except (NotDone, Refused, OSError) as error:
-            log.warning("files such as %s cannot be released: %s", entries[0].path, error)
-            troubles |= {it: str(error) for it in entries if it not in troubles}
+            why = str(error) or "its release has not ended in time"
+            log.warning("files such as %s cannot be released: %s", entries[0].path, why)
+            troubles |= {it: why for it in entries if it not in troubles}
         finally:
             for entry in entries:
                 entry.is_leaving = False
@@ -284,6 +340,43 @@ class OnlineList:
                 entry.failures += 1
                 self._unreleased[entry] = why
             self.on_change()
+
+    async def _release(self, entries: list[_Entry], term: int, troubles: dict[_Entry, str]) -> bool:
+        """Note in `troubles` the files that may yet come. Return False if the duty has lapsed."""
+        await waits.in_thread(partial(self._read_paths, entries))
+        news = await self._site.poll("", [it.path for it in entries if it.path])
+        states = {it: news[it.path].state for it in entries if it.path}
+        troubles |= {it: _STILL_COMING for it in states if states[it] == "waiting"}
+        due = [it for it in states if states[it] in ("on_disk", "failed")]
+        # A file that never existed fails its poll, and would fail its release.
+        due, now = await waits.in_thread(lambda: [*filter(_may_exist, due)]), time.monotonic()
+        unknown = {it for it in due if states[it] == "failed"}
+        for entry in states:
+            entry.unknown_since = min(entry.unknown_since, now) if entry in unknown else math.inf
+            if entry in unknown and now < entry.unknown_since + UNKNOWN_S:
+                troubles[entry] = f"its poll fails: {news[entry.path].error}"
+        if term != self._term or not self._hears_leader():
+            return False
+        if paths := [it.path for it in due if it not in troubles]:
+            await self._site.release("", paths)
+        return True
+
+    def _twins(self, entry: _Entry) -> list[_Entry]:
+        return [it for it in self._by_inode.get(entry.inode, ()) if it is not entry]
+
+    def _inodes_now(self, entries: list[_Entry]) -> list[int]:
+        """A file may have been removed since it was listed, and its number given to another."""
+        self._read_paths(entries)
+        return [_inode_of(it.path) for it in entries]
+
+    def _set_inode(self, entry: _Entry, inode: int) -> None:
+        if twins := self._twins(entry):
+            self._by_inode[entry.inode] = twins
+        else:
+            self._by_inode.pop(entry.inode, None)
+        if inode:
+            self._by_inode.setdefault(inode, []).append(entry)
+        entry.inode = inode
 
     def _read_paths(self, entries: list[_Entry]) -> None:
         for entry in (entry for entry in entries if not entry.path):
@@ -328,9 +421,12 @@ class OnlineList:
                 if entry.is_idle:
                     self._forget(entry)
             for key, name in found.items():
-                copy, file, size, edition, adler32 = map(int, name.groups()[1:])
+                copy, file, size, edition, adler32, inode = map(int, name.groups("0")[1:])
                 if not (known := self._entries.get(key)):
-                    self._add(_Entry(key, (copy, file, size, edition), adler32, name[0]))
+                    self._add(
+                        known := _Entry(key, (copy, file, size, edition), adler32, 0, name[0])
+                    )
+                    self._set_inode(known, inode)
                 elif known.stored != name[0]:
                     known.stored = name[0]
                     if known.is_idle:
@@ -378,6 +474,7 @@ class OnlineList:
 
     def _forget(self, entry: _Entry) -> None:
         del self._entries[entry.key]
+        self._set_inode(entry, 0)
         self._used_bytes -= entry.size
         self._unreleased.pop(entry, None)
 
@@ -391,13 +488,24 @@ class OnlineList:
         )
 
 
+def is_in_use(root: Path, cluster_id: str) -> bool:
+    """Whether a tape service has taken charge of the cluster's files on this disk."""
+    return any((root / FOLDER).glob(f"{cluster_id}.permit.*"))
+
+
 def _key_of(path: str) -> str:
     return hashlib.sha256(os.fsencode(path)).hexdigest()[:32]
 
 
-def _may_exist(path: str) -> bool:
+def _inode_of(path: str) -> int:
+    with contextlib.suppress(OSError):
+        return os.stat(path).st_ino
+    return 0
+
+
+def _may_exist(entry: _Entry) -> bool:
     try:
-        os.lstat(path)
+        os.lstat(entry.path)
     except OSError as error:
         return not isinstance(error, FileNotFoundError | NotADirectoryError)
     return True

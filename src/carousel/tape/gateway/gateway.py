@@ -551,6 +551,8 @@ class Gateway:
         elif failure.cause == "node":
             self._finish(job, failure)
         else:
+            if self._online and failure.cause == "media":
+                self._online.condemn(job.path)
             self._failed(job, failure.detail)
 
     def _drop_unwanted(self, visit: Visit) -> None:

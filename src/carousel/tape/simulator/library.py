@@ -94,9 +94,13 @@ class Library(Machine):
             elif read.copy not in self._transfers:
                 if read.adler32 == NO_CHECKSUM:
                     read.adler32 = extent.adler32
-                self._transfers[read.copy] = _Transfer(read, order.visit, order.cartridge, extent)
-                found.append(self._transfers[read.copy])
-        # A last order whose files are all missing must still make a visit, which then ends.
+                transfer = _Transfer(read, order.visit, order.cartridge, extent)
+                self._transfers[read.copy] = transfer
+                if self._disk and self._disk.has(read, extent):
+                    transfer.task = self._tasks.create_task(self._deliver(transfer))
+                else:
+                    found.append(transfer)
+        # A last order with no file to read must still make a visit, which then ends.
         last = order.last and bool(found or not order.reads)
         linger_s = 0 if order.last else order.linger_s * self.config.time_scale
         self.drives.recall(
@@ -167,7 +171,8 @@ class Library(Machine):
         return drives
 
     async def _deliver(self, transfer: _Transfer) -> None:
-        failure = await self._hand_over(transfer, self.next_damage())
+        how = self.next_damage() if transfer.drive >= 0 else None
+        failure = await self._hand_over(transfer, how)
         if failure and failure.cause == "drive":  # a server hangs up if its cartridge fails, too
             try:
                 await asyncio.to_thread(transfer.extent.read_through)
@@ -179,13 +184,13 @@ class Library(Machine):
             self.settle()
         else:
             del self._transfers[transfer.read.copy]
-            if self._relieve(transfer):
+            if transfer.drive >= 0 and self._relieve(transfer):
                 self.settle()
 
     async def _hand_over(self, transfer: _Transfer, how: str | None) -> ReadFailure | None:
         read, broke, statuses = transfer.read, "", set()
         if self._disk:
-            return await self._disk.hand_over(read, transfer.extent, how)
+            return await self._disk.hand_over(read, transfer.extent, how, transfer.drive >= 0)
         if read.size <= SMALL_BYTES:
             try:
                 return await self._copy_sender.deliver(read, damage(transfer.extent.read(), how))

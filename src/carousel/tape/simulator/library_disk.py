@@ -41,10 +41,20 @@ class LibraryDisk:
         self.online.on_change = self._wake
         folder.mkdir(parents=True, exist_ok=True)
 
-    async def hand_over(self, read: Read, extent: Extent, how: str | None) -> ReadFailure | None:
-        """Bring the file online unless it is, and have its node pin it. `how` is its damage."""
+    def has(self, read: Read, extent: Extent) -> bool:
+        """Whether the file is online, so that it needs no drive."""
+        path = self._path_of(read, extent)
+        return self.online.has(path) and path not in self._recalling and os.path.exists(path)
+
+    def _path_of(self, read: Read, extent: Extent) -> str:
         name = hashlib.sha256(f"{read.path}\0{extent.adler32}".encode()).hexdigest()[:32]
-        path = str(self._folder / (name + SUFFIX))
+        return str(self._folder / (name + SUFFIX))
+
+    async def hand_over(
+        self, read: Read, extent: Extent, how: str | None, has_drive: bool = True
+    ) -> ReadFailure | None:
+        """Bring the file online unless it is, and have its node pin it. `how` is its damage."""
+        path = self._path_of(read, extent)
         while path in self._recalling or not self.online.admits([(path, read)]):
             await self._changed.wait()
         self.online.reserve(path, read)
@@ -53,9 +63,11 @@ class LibraryDisk:
         failure: ReadFailure | None = ReadFailure(read.copy, "taken_back")
         try:
             await self.online.record([path], [path])
-            if not os.path.exists(path):
+            if has_drive and not os.path.exists(path):
                 await in_thread(partial(_recall, permit, extent, how, path))
             failure = await self._deliver(read, Source(mounted.SCHEME + path, {}, wire.trust(b"")))
+            if failure and failure.cause == "media":
+                self.online.condemn(path)
         except Corrupt as error:
             failure = ReadFailure(read.copy, "media", str(error))
         except (OSError, SourceBroke, NotDone) as error:

@@ -42,6 +42,7 @@ class _Request:
     name: str
     paths: list[str]  # that were offline, and have been neither cancelled nor released
     online: set[str] = field(default_factory=set)  # before the stage
+    kept: set[str] = field(default_factory=set)  # of those, from an earlier request of the list's
     errors: dict[str, str] = field(default_factory=dict)  # of `stage_command`, by path
     permit: str | None = None  # under which the files were listed, if there is a list
     staging: asyncio.Task[None] | None = None
@@ -97,20 +98,24 @@ class CommandsAdapter:
 
     async def stage(self, paths: Sequence[str]) -> str:
         name, permit = str(uuid.uuid4()), self._permit
-        news = await self._look(name, paths)
+        listed_before = [path for path in paths if self.online and self.online.has(path)]
+        found = await self._look("", listed_before)
+        kept = {path: news for path, news in found.items() if news.state == "on_disk"}
+        news = kept | await self._look(name, [path for path in paths if path not in kept])
         offline = [path for path in paths if news[path] == _OFFLINE]
         online = {path for path in paths if news[path].state == "on_disk"}
         if self.online:
             listed = await self.online.record(paths, set(offline))
             offline = [path for path in offline if path in listed]
-        request = self._requests[name] = _Request(name, offline, online, permit=permit)
+        request = self._requests[name] = _Request(name, offline, online, {*kept}, permit=permit)
         request.staging = asyncio.create_task(self._recall(request, request.paths))
         return name
 
     async def poll(self, request: str, paths: Sequence[str]) -> dict[str, News]:
         ours = self._requests.get(request) or _Request(request, [])
         under_way = set(ours.paths if ours.is_staging else ())
-        news = await self._look(request, paths)
+        news = await self._look(request, [path for path in paths if path not in ours.kept])
+        news |= await self._look("", [path for path in paths if path in ours.kept])
         for path in (path for path in paths if news[path] == _OFFLINE):
             if path in ours.errors:
                 news[path] = News("failed", ours.errors[path])

@@ -1,0 +1,156 @@
+"""The list of online files gives a file up only once nothing needs it, and nothing can bring it."""
+
+import asyncio
+import contextlib
+import os
+
+import numpy as np
+import pytest
+
+from carousel.protocol.listing import LISTED_ROW
+from carousel.protocol.tape import FileNeeds, Need, Read, ReadFailure
+from carousel.tape import online_files
+from carousel.tape.gateway.adapter import News
+from carousel.tape.online_files import FOLDER, OnlineList
+from tests.support.sites import until
+
+
+class Rig:
+    """Plays the site, where an inode is online or not, and the leader."""
+
+    def __init__(self, root):
+        self.root, self.needed, self.sweeps = root, set(), 0
+        self.online_inodes, self.failing, self.hanging = set(), set(), set()
+        self.list = OnlineList(root / FOLDER / "id", "tape", self, self._ask, lambda: True)
+
+    def _ask(self, message):
+        self.sweeps += 1
+        files = np.frombuffer(message.rows, LISTED_ROW)["file"]
+        needs = bytes(Need.BOOKED if file in self.needed else Need.NONE for file in files)
+        self.list.hear(FileNeeds(needs, 1_000, 0))
+
+    def staging(self):
+        return ()
+
+    async def ping(self):
+        pass
+
+    async def poll(self, request, paths):
+        def state(path):
+            return (
+                "failed" if path in self.failing else "on_disk" * self.is_online(path) or "dropped"
+            )
+
+        return {path: News(state(path)) for path in paths}
+
+    async def release(self, request, paths):
+        for path in paths:
+            if path in self.hanging:
+                await asyncio.Event().wait()
+            self.online_inodes.discard(os.stat(path).st_ino)
+
+    def is_online(self, path):
+        return os.stat(path).st_ino in self.online_inodes
+
+    def listed(self):
+        paths = map(str, self.root.iterdir())
+        return sorted(it for it in paths if online_files._key_of(it) in self.list._entries)
+
+    async def read(self, file, failure=None, edition=0, comes=True):
+        (path := self.root / str(file)).touch()
+        path, read = str(path), Read(file, file, 1, 1, "s1", "", edition)
+        self.needed.add(file)
+        await until(lambda: self.list.admits([(path, read)]))
+        self.list.reserve(path, read)
+        await self.list.record([path], [] if self.is_online(path) else [path])
+        self.online_inodes |= {os.stat(path).st_ino} if comes else set()
+        self.list.done(path, read, failure and ReadFailure(file, failure))
+        return path
+
+    async def settle(self):
+        before = self.sweeps
+        await until(lambda: self.sweeps > before + 2)
+        await until(lambda: not any(it.is_leaving for it in self.list._entries.values()))
+
+
+@contextlib.asynccontextmanager
+async def running(rig):
+    async with asyncio.TaskGroup() as tasks:
+        before = asyncio.all_tasks()
+        tasks.create_task(rig.list.run(tasks))
+        yield rig
+        for task in asyncio.all_tasks() - before:
+            task.cancel()
+
+
+@pytest.fixture(autouse=True)
+def quickly(monkeypatch):
+    monkeypatch.setattr(online_files, "ASK_S", 0)
+    monkeypatch.setattr(online_files, "RELEASE_AGAIN", online_files.Backoff(0.01, 0.01))
+
+
+async def test_a_file_whose_poll_fails_stays_listed_until_it_has_come_and_gone(tmp_path):
+    async with running(Rig(tmp_path)) as rig:
+        rig.failing.add(path := await rig.read(1, "media", comes=False))
+        rig.needed.clear()
+        await until(rig.list.obstacles)
+        assert rig.listed() == [path]
+        rig.online_inodes.add(os.stat(path).st_ino)
+        rig.failing.clear()
+        await until(lambda: not rig.listed())
+        assert not rig.is_online(path)
+
+
+async def test_a_file_that_the_site_has_lost_gives_its_room_back_in_the_end(tmp_path, monkeypatch):
+    monkeypatch.setattr(online_files, "UNKNOWN_S", 0)
+    async with running(Rig(tmp_path)) as rig:
+        rig.failing.add(await rig.read(1, "media", comes=False))
+        rig.needed.clear()
+        await until(lambda: not rig.listed())
+
+
+async def test_only_wrong_bytes_release_a_claimed_file(tmp_path):
+    async with running(Rig(tmp_path)) as rig:
+        path = await rig.read(1, "media")
+        await rig.settle()
+        assert rig.is_online(path)
+        rig.list.condemn(path)
+        await until(lambda: not rig.is_online(path))
+
+
+async def test_a_corrected_file_is_released_before_it_is_read_again(tmp_path):
+    async with running(Rig(tmp_path)) as rig:
+        await rig.read(1)
+        assert not rig.is_online(await rig.read(1, edition=7, comes=False))
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+async def test_only_the_last_name_of_a_file_releases_it(tmp_path, fails_over):
+    async with running(rig := Rig(tmp_path)):
+        os.link(first := await rig.read(1), tmp_path / "2")
+    if fails_over:
+        rig.list = Rig(tmp_path).list
+        rig.list._site, rig.list._send = rig, rig._ask
+    async with running(rig):
+        second = await rig.read(2)
+        rig.needed.remove(1)
+        await until(lambda: first not in rig.listed())
+        assert rig.is_online(second)
+        rig.needed.clear()
+        await until(lambda: not rig.listed())
+        assert not rig.is_online(second)
+
+
+async def test_a_release_that_hangs_keeps_no_other_file(tmp_path, monkeypatch):
+    lanes = online_files.LANES
+    worst_s = sum(lane.patience_s + online_files.Backoff(1, 30).after(9) for lane in lanes[:-1])
+    assert worst_s < 300
+    monkeypatch.setattr(
+        online_files, "LANES", [it._replace(patience_s=0.2) for it in lanes[:-1]] + [lanes[-1]]
+    )
+    async with running(Rig(tmp_path)) as rig:
+        paths = [await rig.read(file) for file in range(20)]
+        rig.hanging = set(paths[:5])
+        rig.needed.clear()
+        await until(lambda: rig.listed() == sorted(rig.hanging))
+        assert not any(map(rig.is_online, paths[5:])) and rig.list.obstacles()
