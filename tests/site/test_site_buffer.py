@@ -9,6 +9,8 @@ import threading
 import pytest
 
 from carousel.client import Client
+from carousel.common import eventlog
+from carousel.site.local import LocalCluster
 from carousel.tape import online_files, permits
 from tests.support.bench import needs_namespaces
 from tests.support.clusters import Shell, write_files
@@ -123,3 +125,28 @@ def test_library_check_leaves_a_disk_alone_that_is_in_use(tmp_path):
     with pytest.raises(AssertionError, match="carousel get /a"):
         carousel("library", "check", "/a")
     assert hsm.calls("release") == ["a"]
+
+
+def test_the_library_needs_no_drive_for_a_file_that_is_online(tmp_path):
+    carousel = Shell(tmp_path)
+    write_files(tmp_path / "raw", 1, 100_000)
+    carousel.init("--site-buffer", "--coordinators", 1, "--slots", 0)
+    carousel("library", "ingest", "raw")
+
+    def pins():
+        return {path.name for path in tmp_path.glob("cluster/data/s*/pins/*.ok")}
+
+    with LocalCluster(carousel.site, journal=tmp_path / "journal") as local:
+        local.start()
+        local.wait_ready()
+        carousel("inventory", "add", "cluster/raw.csv")
+        carousel("submit", carousel.campaign("all", ["cat", "{input}", ">", "x"], {"files": ["*"]}))
+        eventually(pins)
+        (first,) = tmp_path.glob("cluster/data/s*/pins/*.ok")
+        local.kill(node := first.parts[-3])
+        first.unlink()
+        local.start(node)
+        eventually(lambda: pins() - {first.name})
+    assert [row[0] for row in eventlog.read(tmp_path / "journal", "tape-library")].count(
+        "read"
+    ) == 1

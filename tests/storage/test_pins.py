@@ -129,3 +129,14 @@ async def test_a_node_that_lacks_the_mount_blames_itself_and_not_the_file(rig, h
     hsm.root.mkdir()
     with pytest.raises(Unavailable, match="not mounted"):
         await rig.tape.pull(read_of(1, CONTENTS["a"]), source(f"file://{hsm.root}/a"))
+
+
+async def test_each_leader_is_told_the_sum_that_a_rotted_file_had(rig, hsm):
+    wanted = await pin(rig, hsm)
+    (hsm.root / "a").write_bytes(CONTENTS["a"][::-1])
+    with pytest.raises(Corrupt):
+        await rig.worker.fetch(wanted)
+    await until(rig.removed)
+    rig.leader.hub.drop(rig.peer("s1"))
+    await until(lambda: sum(len(it.rotted) for it in rig.leader.of(m.Removed)) == 2)
+    assert rig.leader.of(m.Removed)[0] == m.Removed([], [(101, 0, zlib.adler32(CONTENTS["a"]))])

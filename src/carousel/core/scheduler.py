@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 
 from carousel.core.blocks.holds import Holds
 from carousel.core.blocks.look import Observed
+from carousel.core.buffer import rot
 from carousel.core.buffer.needs import needs_of
 from carousel.core.buffer.store import Copy, Store
 from carousel.core.catalog import records as r
@@ -339,6 +340,7 @@ class Scheduler(Observed):
         self.queues.staged(copies)
 
     def _removed(self, peer: Peer, message: storage.Removed) -> None:
+        rot.record(self._context, message.rotted)
         self.buffer.removed(self._store(peer), message.copies)
 
     def _storage_hello(self, peer: Peer, hello: storage.StorageHello) -> None:

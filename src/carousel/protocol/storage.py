@@ -181,6 +181,8 @@ class Removed(Message):
     """The bytes are gone: on request, or because a transfer broke or a copy proved corrupt."""
 
     copies: list[int]
+    # Files on the site's disk that no longer have their pins' sum: file, edition and that sum.
+    rotted: list[tuple[int, int, int]] = []
 
 
 class OutputSpace(Message):

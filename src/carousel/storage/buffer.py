@@ -502,7 +502,10 @@ class Buffer:
             raise self._unreadable(self._find(copy), error) from None
         entry.unreadable_since = math.inf
         if not good:
-            raise self._condemn(self._find(copy), "fails its checksum")
+            raise self._rot(self._find(copy))
+
+    def _rot(self, entry: Entry) -> Corrupt:
+        return self._condemn(entry, "fails its checksum")
 
     def delete(
         self,

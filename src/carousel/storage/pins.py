@@ -9,6 +9,7 @@ releases the file once it has no pin. journal/site-buffer.md says why.
 import contextlib
 import os
 import shutil
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from io import FileIO
@@ -19,7 +20,8 @@ from carousel.common.eventlog import EventLog
 from carousel.config import CommandsConfig, Site, StorageConfig
 from carousel.errors import BadInput, Conflict, Corrupt, Unavailable
 from carousel.protocol.base import NO_CHECKSUM, Message
-from carousel.protocol.storage import Copy
+from carousel.protocol.listing import Rows
+from carousel.protocol.storage import Copy, Removed
 from carousel.storage import mounted
 from carousel.storage.access import programs
 from carousel.storage.buffer import Buffer
@@ -28,6 +30,7 @@ from carousel.transfer import disk
 from carousel.transfer.batcher import Done
 
 POLL_TIMEOUT_S = 300
+MOST_ROTTED = 1_024
 OTHER_SETTINGS = "this node's buffer is the site's disk: give the tape service its cluster.toml"
 
 
@@ -45,7 +48,20 @@ class PinBuffer(Buffer):
     ) -> None:
         super().__init__(folder, most_bytes, events, send)
         self._site, self._root, self._own = site, str(root), site.own_paths
+        self._rotted = deque[tuple[int, int, int]](maxlen=MOST_ROTTED)
         mounted.threads_of(str(root)).started()
+
+    def listing(self) -> tuple[Rows, list[Copy]]:
+        """Each leader hears of rot after the hello, since the last may not have recorded it."""
+        if self._rotted:
+            self._loop.call_soon(self.send, Removed([], list(self._rotted)))
+        return super().listing()
+
+    def _rot(self, entry: Entry) -> Corrupt:
+        """The next pin has the same bytes to look at, and must not take them for the truth."""
+        self._rotted.append(rotted := (entry.file, entry.edition, entry.adler32))
+        self.send(Removed([], [rotted]))
+        return super()._rot(entry)
 
     def put(self, copy: Copy, adler32: int, data: bytes, done: Done) -> None:
         raise Conflict(OTHER_SETTINGS)

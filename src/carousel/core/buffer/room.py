@@ -82,7 +82,7 @@ class Room:
 
     def book_mirrors(self, store: Store, kept_bytes: int, spare_bytes: int) -> None:
         self._charge(store, kept_bytes - store.kept_bytes)
-        store.kept_bytes, store.spare_mirror_bytes = kept_bytes, spare_bytes
+        store.note_mirrors(kept_bytes, spare_bytes)
 
     def offer_mirrors(
         self, mirrored: dict[int, list[tuple[str, int]]], kept: set[int], promoting: set[int]

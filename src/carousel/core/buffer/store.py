@@ -96,6 +96,9 @@ class Store:
     def resize(self, room_bytes: int) -> None:
         self.room_bytes = room_bytes
 
+    def note_mirrors(self, kept_bytes: int, spare_bytes: int) -> None:
+        self.kept_bytes, self.spare_mirror_bytes = kept_bytes, spare_bytes
+
     def count(self) -> int:
         """How many copies it has on the books."""
         staged = sum([copy.state is STAGED for copy in self.copies.values()])

@@ -69,6 +69,8 @@ class SiteFacts(msgspec.Struct):
     cap_in_doubt_after: int | None = None
     level: int = 1  # as in the latest LevelRaised
     evidence: dict[int, Evidence] = {}  # by campaign, of those that have not ended
+    # By file, where the inventory has no checksum and rot was found: the edition and its old sum.
+    first_sums: dict[int, tuple[int, int]] = {}
 
     def __post_init__(self) -> None:
         levels.require_readable(self.level)
@@ -89,6 +91,7 @@ class SiteFacts(msgspec.Struct):
     def note_scan(self, record: r.FilesScanned) -> None:
         self.differing = r.pack(np.union1d(r.unpack(self.differing), r.unpack(record.differing)))
         self.forget_differing(r.unpack(record.matching))
+        self.first_sums |= {file: (edition, adler32) for file, edition, adler32 in record.rotted}
 
     def forget_differing(self, files: ArrayLike) -> None:
         self.differing = r.pack(np.setdiff1d(r.unpack(self.differing), files))

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 from itertools import chain
 
+from carousel.core.buffer import rot
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import ORDERED, Copy, Store
 from carousel.core.buffer.validity import NO_FILE
@@ -248,6 +249,7 @@ class Visits:
             self._stop_feeding(visit)
         linger_s = LINGER_MOUNTS * (timing.mount_s + timing.unmount_s)
         label = library.label(visit.cartridge)
+        reads = rot.with_first_sums(self._context.catalog, reads)
         self._send(library.peer, Recall(visit.id, label, reads, last, linger_s))
 
     def close(self, visit: Visit) -> None:

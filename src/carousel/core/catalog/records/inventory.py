@@ -24,6 +24,7 @@ class FilesScanned(Record):
 
     differing: bytes  # rising ids, as is `matching`
     matching: bytes
+    rotted: list[tuple[int, int, int]] = []  # found by a storage node instead: see `Removed`
 
 
 class MembersIndexed(Record):
