@@ -8,5 +8,5 @@
 
 **Cause and fix.** Each reader knew only some of the causes. All now read [one stored fact](../whether-an-output-stands.md). A step's alarm names the campaign that read the tape.
 
-**Tests.** `tests/core/outputs/test_review.py`. No new output is doubtful, so the testers' four scripts for those can no longer set their scenes up.
+**Tests.** `tests/core/outputs/test_review.py`. No new output is doubtful, so the testers' four scripts for those hold without reaching this code.
 `what_format_4_had_in_doubt_is_flagged_with_all_that_was_made_from_it` starts from the stored doubts instead.

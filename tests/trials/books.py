@@ -54,6 +54,7 @@ class Books:
         self.withdrawn: set[int] = set()  # winners whose revision a redo has withdrawn
         self.corrected: dict[str, list[int]] = {}  # the files of each blob that corrects some
         self.file_floors: dict[int, int] = {}  # copies below these have an old content
+        self.accepted: set[int] = set()  # campaigns whose outputs stand though inputs have changed
         self.accounts: list[Account] = []
         self.nodes: list[str] = []
         self.shares: Counter[str] = Counter()
@@ -133,6 +134,8 @@ class Books:
                 account.waiting = None if account.waiting == record.blob else account.waiting
             case r.Closed():
                 self.accounts[record.campaign].growing = False
+            case r.OutdatedMarked():
+                (self.accepted.discard if record.marked else self.accepted.add)(record.root)
             case r.FilesCorrected():
                 self.file_floors |= dict.fromkeys(self.corrected[record.blob], record.floor)
             case r.PhaseChanged():

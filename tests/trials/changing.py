@@ -52,7 +52,12 @@ class ChangingTrial(Trial):
         if council.leader is None or self.owners.waiting:
             return
         engine = council.leader.engine
-        for alarm in site_status(engine).alarm_details:
+        status = site_status(engine)
+        for row in status.campaigns:  # outdated outputs are delivered only once they are accepted
+            if row.outdated and row.undelivered:
+                self.checker.seen["acceptances"] += 1
+                self._command(council, ChangeCampaign(campaign=row.name, verb="accept_outdated"))
+        for alarm in status.alarm_details:
             if alarm.kind != "campaign_too_large" or len(alarm.commands) != 1:
                 continue
             name, (_, verb, *words) = alarm.subject, alarm.commands[0].split()

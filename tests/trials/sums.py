@@ -7,12 +7,13 @@ from carousel.core.catalog.standing import under_review
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.ties import head_of
 from carousel.sim.workers import measure_of
-from tests.trials.books import Account, Books
+from tests.trials.books import Books
 
 
-def _stands(books: Books, account: Account, task: int) -> bool:
-    """Its revision has not been withdrawn, and no input has been corrected since it ran."""
-    winner, floors = account.winners[task], books.file_floors
+def _stands(books: Books, campaign: int, task: int) -> bool:
+    """Its revision has not been withdrawn, and any correction of its inputs has been accepted."""
+    account = books.accounts[campaign]
+    winner, floors = account.winners[task], {} if campaign in books.accepted else books.file_floors
     is_outdated = floors and any(winner < floors.get(it, 0) for it in account.declared.inputs[task])
     return not (winner in books.withdrawn or is_outdated)
 
@@ -34,7 +35,7 @@ def wrong_sums(catalog: Catalog, books: Books) -> list[str]:
             (member.id, task)
             for member in campaign.family
             for task, state in enumerate(accounts[member.id].states)
-            if state == TaskState.COMMITTED and _stands(books, accounts[member.id], task)
+            if state == TaskState.COMMITTED and _stands(books, member.id, task)
             if task not in member.lost() or member.flags[task] & TaskFlag.DELIVERED
         ]
         tasks = (head_of(campaign) if campaign.step else campaign).longest
