@@ -1146,6 +1146,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [members-with-shared-file-depose-every-leader](members-with-shared-file-depose-every-leader.md) | Millions of members with a shared file deposed each leader |
 | [wide-tasks-stop-all-commits](wide-tasks-stop-all-commits.md) | Tasks of a thousand members stopped all commits |
 | [broken-hosts-stop-all-commits](broken-hosts-stop-all-commits.md) | Thousands of broken hosts stopped all commits |
+| [busy-leader-blames-its-network](busy-leader-blames-its-network.md) | A busy leader blamed its network, and handed over |
 | [long-chain-of-steps-deposes-every-leader](long-chain-of-steps-deposes-every-leader.md) | A chain of 600 steps deposed each leader |
 | [collect-takes-result-with-no-successor](collect-takes-result-with-no-successor.md) | `collect` removed a step's last results, after a redo had renamed the parent's file |
 | [part-of-a-group-passes-for-the-total](part-of-a-group-passes-for-the-total.md) | The sum of a part of a group was delivered as the total |

@@ -7,7 +7,7 @@ its loop is, the longer news gathers. A leader with time to spare does not wait 
 An append needs the loop about five times, and each time would wait behind one of those large steps.
 So they give way to it, but only for one period or twice the last step's time, since a slow log must
 not stop dispatch. Each long step gives way anew: an append that had to wait behind dozens of them
-would time out, and end the term.
+would hold up every commit.
 """
 
 import time
