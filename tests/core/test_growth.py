@@ -187,6 +187,7 @@ def tokens(scale, count):
         (inputs_of_a_task, 20, 0),
         (files_of_a_crowd, 8, 0),
         (files_of_a_lost_node, 100, 0),
+        (files_of_a_sick_crowd, 20, 0),
         (tokens, 50, 0),
         (readers_of_a_dataset, 70, CALLS_PER_REQUEST),
         (pools, 30, CALLS_PER_REQUEST),

@@ -199,7 +199,8 @@ class Hold:
         return {campaigns[n]: r.unpack(its) for n, its in facts.successors.items()} if facts else {}
 
     def _held(self, successor: Campaign) -> Tasks:
-        return self._successors.get(successor, r.unpack(b""))
+        facts = self._root.facts.holds.get(self._id)
+        return r.unpack(facts.successors.get(successor.id, b"") if facts else b"")
 
     def secure(self, campaign: Campaign, tasks: Tasks, then: Secured) -> None:
         """Hold the successors of the first of these superseded outputs, as far as there is room.
@@ -344,10 +345,12 @@ class Hold:
     def to_look_for(self, successor: Campaign) -> Tasks:
         """Return the successors that have yet to be looked for, and can be now."""
         rows = self._held(successor)
+        if not (len(rows) and self._is_finishing) or self.removal:
+            return rows[:0]
         due = ~(owed(successor, rows) & bool(successor.destination)) & ~np.isin(
             rows, self._missed[successor]
         )
-        return rows[due & (self._is_finishing and not self.removal)]
+        return rows[due]
 
     def _release_what_is_safe(self, successor: Campaign) -> Routine[None]:
         context = self._context

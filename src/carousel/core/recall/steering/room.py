@@ -59,6 +59,8 @@ HELD = 1 / 3  # of the room that the others leave: the inputs of a campaign's he
 CROWD = 8  # campaigns with a stop on one cartridge: further ones add ever fewer mounts
 FEW_READERS = 16  # of a pin, whose other inputs are looked at
 SAMPLED_TASKS, DRIFT = 512, 1 / 16  # a sample stands until so much of the unread bytes has gone
+SAMPLED_TURNS = 32  # allowances: a sample is thinned to so many readers, which arrays handle
+SAMPLED_PAIRS = 4  # what each campaign among those readers costs
 MAX_FOLLOWED = 256  # tasks that are opened at a time in the line's order
 
 
@@ -109,6 +111,7 @@ class Room:
         self._head: tuple[Need, int] | None = None
         self._working_bytes = 0.0  # of the running tasks that can be counted on to end
         self._surveyed_at, self._knows_backlogs = -math.inf, False
+        self._sampled_in: object = None  # the last step that took a sample, by its `Ready`
         self._is_idle = False  # every campaign that has files to read is stalled
 
     # How things stand.
@@ -238,10 +241,15 @@ class Room:
         return max(queue.times.mean_s, 0 if started == NOT_STARTED else self._context.now - started)
 
     def shared_bytes(self, need: Need) -> float:
-        """Return about how much of what the campaign has yet to read others read too."""
+        """Return about how much of what the campaign has yet to read others read too.
+
+        Once the allowance is spent, a step takes one sample. With none yet, all is shared.
+        """
         unread_bytes, (epoch, then_bytes) = need.unread_bytes, need.sampled
         if epoch != self.epoch or abs(unread_bytes - then_bytes) > DRIFT * then_bytes:
-            need.sampled = self.epoch, unread_bytes
+            if self._context.allowance.is_spent and self._sampled_in is self._context.ready:
+                return (1 if epoch < 0 else need.shared_part) * unread_bytes
+            need.sampled, self._sampled_in = (self.epoch, unread_bytes), self._context.ready
             self._sample(need)
         return need.shared_part * unread_bytes
 
@@ -253,9 +261,15 @@ class Room:
         return files[:: len(files) // (4 * SAMPLED_TASKS) + 1]
 
     def _sample(self, need: Need) -> None:
-        files, readers = self.some_unread(need), self._queues.readers
+        files, readers, allowance = (
+            self.some_unread(need),
+            self._queues.readers,
+            self._context.allowance,
+        )
+        files = files[:: self._books.readers_of(files) // (SAMPLED_TURNS * allowance.whole) + 1]
         owners, sizes = np.zeros(len(files)), self._files.size[files] + 1.0
         for number, its, tasks in readers.of(files, FEW_READERS) if readers else ():
+            allowance.spend(SAMPLED_PAIRS)
             if other := self._books.needs.get(number):
                 owners[files.searchsorted(its[other.queue.campaign.state[tasks] == 0])] += 1
         if len(files):
