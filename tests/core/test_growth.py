@@ -5,6 +5,7 @@ the commands, asks for `status`, and has a new leader take over after each.
 """
 
 from collections import Counter
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
@@ -12,8 +13,9 @@ import pytest
 from carousel.core.campaigns import intake
 from carousel.core.campaigns.intake import Candidate
 from carousel.core.catalog.bulk import FIELD, TaskBatch
-from carousel.core.catalog.records import Declared
+from carousel.core.catalog.records import Declared, pack
 from carousel.core.catalog.suspicion import Suspicion, Uncharged
+from carousel.core.outputs.delivery.holds import Hold
 from carousel.core.portions import Portions
 from carousel.core.recall.steering import books, roster
 from carousel.core.tasks.blame import Blame
@@ -283,6 +285,16 @@ def test_a_chain_has_a_limit_whether_its_steps_come_singly_or_together(monkeypat
     assert "s4 would make a chain of more than 3 steps" in str(steps(2, 3, 4))
     assert len(site.catalog.campaigns) == 2 and steps(2, 3).changed
     assert isinstance(steps(4), BadInput)
+
+
+def test_asking_about_one_redo_does_not_go_through_all_that_a_collect_holds():
+    redos, scale = [Mock(id=number) for number in range(300)], Scale()
+    facts = SimpleNamespace(successors={it.id: pack([0]) for it in redos}, removal=None)
+    root = SimpleNamespace(facts=SimpleNamespace(holds={1: facts}))
+    context = SimpleNamespace(catalog=SimpleNamespace(campaigns=redos))
+    hold = Hold(context, None, root, 1, None, None)
+    scale.as_a_turn(hold._held)(redos[7])
+    assert hold._held(redos[7]).tolist() == [0] and scale.most.calls < 100
 
 
 @known("each row of a chain that was stored before the limit looks at all the steps above it")

@@ -23,6 +23,7 @@ _SKIPPED_ROWS_PER_BYTE = 0.03  # the same, for another campaign's rows in a batc
 SMALL_SEGMENT_ROWS, SMALL_SEGMENT_BYTES = 100_000, 8 * 2**20
 _MERGED_ROWS_PER_BYTE = 0.01
 MAX_SMALL_SEGMENTS = 32
+GROUP_ROWS = 50_000  # of a segment: a search reads so many at a time
 
 _COMMON = {
     "campaign": pl.Int32(),
@@ -77,6 +78,13 @@ class Pages:
     tail: Tail
     rows: int
     only: frozenset[int] | None = None  # other campaigns' rows may be missing
+
+    def rows_among(self, span: int) -> int:
+        """Return what `rows` comes to for a search among so many consecutive tasks. It skips the
+        other parts of the segments, so a long campaign needs no process for each search.
+        """
+        tail_rows = _TAIL_ROWS_PER_BYTE * sum([len(data) for _, data in self.tail])
+        return min(self.rows, int(span + 2 * GROUP_ROWS + tail_rows))
 
     def commits(self) -> pl.LazyFrame:
         """The columns of COMMITS, and `files`: a list of name, size and sha256."""
@@ -168,7 +176,7 @@ def _is_small(segment: Segment) -> bool:
 def write_segment(pages: Pages, commits_path: Path, failures_path: Path) -> int:
     """Sorted, so that a search for one task can skip most of the file."""
     commits = pages.commits().sort("campaign", "task_id").collect()
-    commits.write_parquet(commits_path, row_group_size=50_000)
+    commits.write_parquet(commits_path, row_group_size=GROUP_ROWS)
     pages.failures().collect().write_parquet(failures_path)
     return commits.height
 

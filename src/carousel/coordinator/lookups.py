@@ -1,5 +1,6 @@
 """Reads from the ledger what the core needs to know of commits: their files."""
 
+import numpy as np
 import polars as pl
 
 from carousel.coordinator.ledger import Pages
@@ -16,7 +17,8 @@ async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Co
     pages = replica.ledger.pages([replica.catalog.campaigns[wanted.campaign]])
     try:
         work = pages, wanted.campaign, wanted.tasks, wanted.most_files
-        return await offload.run(pages.rows, read, *work)
+        span = int(np.ptp(wanted.tasks)) if len(wanted.tasks) else 0
+        return await offload.run(pages.rows_among(span), read, *work)
     except (Unavailable, OSError) as error:
         return f"the leader cannot read its ledger: {error}"
 
