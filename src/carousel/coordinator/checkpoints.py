@@ -28,6 +28,8 @@ from carousel.core.catalog.snapshot import PageKey, Snapshot
 log = logging.getLogger(__name__)
 
 MAX_TAIL_BYTES = 32 * 2**20
+# Of a long tail that has stopped growing. Each decodes it all, and would read little of a segment.
+MAX_SEARCHES = 2
 MAX_TAIL_ENTRIES = 20_000
 MAX_TAIL_FILES = 10_000_000  # a checkpoint's inventories load side by side, and the log's in turn
 RETRY_S = 5
@@ -68,6 +70,7 @@ class Checkpoints:
         replica = self._replica
         due = (
             replica.ledger.tail_bytes > MAX_TAIL_BYTES
+            or max(replica.ledger.long_searches.values(), default=0) >= MAX_SEARCHES
             or sequence - replica.checkpointed > MAX_TAIL_ENTRIES
             or len(replica.catalog.files) - replica.files_checkpointed > MAX_TAIL_FILES
         )

@@ -1,5 +1,6 @@
 """Every commit and failure in full. The catalog keeps only what scheduling needs of them."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -106,6 +107,8 @@ class Ledger:
         self.segments = segments
         self.tail: list[Unsealed] = []
         self.tail_bytes = 0
+        # Searches of a campaign's long tail since the last seal, by the tail's last batch.
+        self.long_searches = Counter[int]()
 
     def add(self, sequence: int, data: bytes, campaigns: Collection[int]) -> None:
         self.tail.append(Unsealed(sequence, data, tuple(campaigns)))
@@ -118,6 +121,7 @@ class Ledger:
         self.segments = [*kept, segment]
         self.tail = [batch for batch in self.tail if batch.sequence > segment.through]
         self.tail_bytes = sum(len(batch.data) for batch in self.tail)
+        self.long_searches.clear()
 
     def pages(self, campaigns: Collection[Campaign]) -> Pages:
         """For reading these alone, at a cost that goes by their size and not by the site's."""

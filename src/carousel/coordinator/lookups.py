@@ -4,7 +4,7 @@ import numpy as np
 import polars as pl
 
 from carousel.coordinator.ledger import Pages
-from carousel.coordinator.offload import Offload
+from carousel.coordinator.offload import THREAD_LIMIT_ROWS, Offload
 from carousel.coordinator.replica import Replica
 from carousel.core.interface import Commit, Lookup
 from carousel.core.outputs.replicas.needs import Tasks
@@ -18,6 +18,8 @@ async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Co
     try:
         work = pages, wanted.campaign, wanted.tasks, wanted.most_files
         span = int(np.ptp(wanted.tasks)) if len(wanted.tasks) else 0
+        if pages.rows_among(0) > THREAD_LIMIT_ROWS:  # for its tail alone
+            replica.ledger.long_searches[pages.tail[-1][0]] += 1
         return await offload.run(pages.rows_among(span), read, *work)
     except (Unavailable, OSError) as error:
         return f"the leader cannot read its ledger: {error}"
