@@ -70,8 +70,9 @@ The sampler logs only turns of over 0.5 s.
 - **A command that changes all tasks is one record, in one turn.** In the core alone, at 4 million tasks, `retry` and `abandon` with a shared file took 0.3 s, and `approve --anyway` 0.4 s. That makes 1.6 and 2.2 s at 20 million. Several records would let a failover leave the command half done.
 - **Declaring a step with `with_raw`** writes 400 MB of fresh columns on the loop.
 - **A chain that was stored before the limit** still costs `status` the square of its length or more. A test is expected to fail.
+- **A campaign with hundreds of redos** costs [their square](bugs/collect-after-many-redos-stops-all-commits.md): one turn of 1.2 s at 300.
 - By reading, `stranded.review` and `Books.lost` take about 0.25 s for each pass over 10,000 requests that read a lost node's files.
-- Not tried: the delivery of millions, which played nodes cannot do; `get` of a million files; the page in a crowd; a reduction that is submitted after millions of commits; whether the leader's memory levels off under single opens.
+- Not tried: the delivery of millions, which played nodes cannot do; `get` of a million files; the page in a crowd; a reduction that is submitted after millions of commits, though [its cause](bugs/delete-of-delivered-production-takes-hours.md) is mended for a parent that has ended; whether the leader's memory levels off under single opens.
 
 ## What it costs
 

@@ -1148,6 +1148,10 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [broken-hosts-stop-all-commits](broken-hosts-stop-all-commits.md) | Thousands of broken hosts stopped all commits |
 | [busy-leader-blames-its-network](busy-leader-blames-its-network.md) | A busy leader blamed its network, and handed over |
 | [long-chain-of-steps-deposes-every-leader](long-chain-of-steps-deposes-every-leader.md) | A chain of 600 steps deposed each leader |
+| [collect-after-many-redos-stops-all-commits](collect-after-many-redos-stops-all-commits.md) | `collect` after 300 small redos stopped all commits |
+| [defer-of-named-tasks-stops-all-commits](defer-of-named-tasks-stops-all-commits.md) | `defer` of six million named tasks stopped all commits |
+| [delete-of-delivered-production-takes-hours](delete-of-delivered-production-takes-hours.md) | `outputs --delete` of a large delivered campaign took hours |
+| [sick-crowd-is-sampled-in-one-step](sick-crowd-is-sampled-in-one-step.md) | One step sampled every request of a sick crowd |
 | [collect-takes-result-with-no-successor](collect-takes-result-with-no-successor.md) | `collect` removed a step's last results, after a redo had renamed the parent's file |
 | [part-of-a-group-passes-for-the-total](part-of-a-group-passes-for-the-total.md) | The sum of a part of a group was delivered as the total |
 | [collect-trusts-the-nodes-copies](collect-trusts-the-nodes-copies.md) | `collect` removed a file whose successor was damaged at the destination |
