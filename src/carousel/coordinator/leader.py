@@ -83,6 +83,7 @@ class Leader:
         self._clock_offset = time.time() - time.monotonic()
         self._loop = asyncio.get_running_loop()
         self.replica, self.catalog, self.term = replica, replica.catalog, term
+        self.ended: asyncio.Future[None] = self._loop.create_future()
         self.engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
         self.survey = Survey(self.engine)
         self.hub = RelayingHub(site, term.epoch, self._note, self._note, self._hear)
@@ -114,7 +115,6 @@ class Leader:
         self._pacer = Pacer(self.now())
         self._alarm_at = 0.0
         self._alarm: asyncio.TimerHandle | None = None
-        self.ended: asyncio.Future[None] = self._loop.create_future()
 
     def engine_now(self) -> Engine[Scheduler]:
         """Tell the core the time, for a question whose answer depends on it."""
@@ -205,12 +205,12 @@ class Leader:
             self.ended.set_exception(cause)
 
     def _guarded(self, call: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
-        """A bug in the core must end the process, not just the connection that met it."""
+        """A bug in the core must end the term, not just the connection that met it."""
         if not self.ended.done():
             try:
                 call(*arguments)
             except Exception as bug:
-                self.ended.set_exception(bug)
+                self.give_up(bug)
 
     def _hear(self, news: Callable[[], None]) -> None:
         if not self._inbox:

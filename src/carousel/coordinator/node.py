@@ -38,8 +38,10 @@ from carousel.coordinator.leader import Leader
 from carousel.coordinator.notifier import Notifier
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
+from carousel.coordinator.troubles import LongTurn
 from carousel.coordinator.uploads import Uploads
 from carousel.coordinator.watch import Watch
+from carousel.coordinator.watchdog import Watchdog
 from carousel.core.catalog.cold_store import ColdStoreDamaged
 from carousel.errors import Forbidden, Unavailable
 from carousel.locality import heap, prefetch
@@ -81,6 +83,7 @@ class Coordinator:
         medium = partial(scratch.Mapping, data)
         self._new_replica = partial(Replica, self.log.blobs, self._archives, medium)
         self._replica = self._new_replica()
+        self._watchdog = Watchdog(is_lone=len(site.cluster.coordinator) == 1)
         self._old_catalogs = WeakSet[object]()  # that work from an earlier term still holds
 
     def member(self) -> CoordinatorStatus:
@@ -175,8 +178,10 @@ class Coordinator:
             chores = self.watch.copy_history(), self.relay.run(), self._keep_indexed()
             following = self._replica.follow(self.log), self._replica.keep_sealing()
             try:
-                await self._lead(await first(*following, *chores))
-            except (Lost, ColdStoreDamaged) as lost:
+                term = await first(*following, *chores)
+                with self._watchdog.watching():
+                    await self._lead(term)
+            except (Lost, ColdStoreDamaged, LongTurn) as lost:
                 log.warning("reading the log again", extra={"cause": str(lost)})
             self._old_catalogs.add(self._replica.catalog)
             self._replica = self._new_replica()

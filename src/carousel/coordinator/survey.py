@@ -7,11 +7,13 @@ besides. In a crowd they are examined in turns, so an alarm may take a minute to
 import math
 from collections import Counter
 from collections.abc import Collection, Iterable
+from functools import partial
 from itertools import chain, islice
 
 from msgspec.structs import replace
 
 from carousel.common.units import count
+from carousel.coordinator.failing_rows import FailingRows
 from carousel.core.engine import Engine
 from carousel.core.scheduler import Scheduler
 from carousel.core.status import campaign_rows, site_status
@@ -37,6 +39,7 @@ class Survey:
     def __init__(self, engine: Engine[Scheduler]) -> None:
         self._engine, self._catalog = engine, engine.context.catalog
         self.census = Census(self._catalog, engine.outputs.deliveries.is_behind)
+        self._failures = FailingRows(engine.context)
         # These four are by campaign, as of its last examination.
         self._alarms: dict[int, list[Alarm]] = {}
         self.unlisted: dict[int, Alarm] = {}  # only its own hooks hear of it
@@ -98,7 +101,11 @@ class Survey:
         # One that has ended keeps its alarms until it has been examined again.
         alarmed = chain(self._alarms, self.unlisted)
         ended = islice((n for n in alarmed if n not in self.census.unfinished), TURN_CAMPAIGNS)
-        status = site_status(engine, [*wanted, *others, *ended])
+        status, stand_ins = self._failures.around(
+            partial(site_status, engine), [*wanted, *others, *ended]
+        )
+        status.campaigns = [*status.campaigns, *stand_ins]
+        status.add_alarms(self._failures.alarms())
         ids = {self._catalog.campaign_ids[row.name] for row in status.campaigns}
         self._remember(status, ids)
         earlier = (its for number, its in self._alarms.items() if number not in ids)
@@ -126,7 +133,8 @@ class Survey:
     def rows(self, wanted: Collection[int]) -> list[CampaignStatus]:
         """Return these campaigns' rows alone. Their `attention` goes by the latest `status`."""
         engine, latest = self._engine, self._latest or self.status(())
-        rows = campaign_rows(engine, wanted)
+        rows, stand_ins = self._failures.around(partial(campaign_rows, engine), wanted)
+        rows += stand_ins
         names = {row.name for row in rows}
         alarms = [alarm for alarm in latest.alarm_details if alarm.subject in names]
         status = replace(latest, at=engine.context.now, campaigns=rows)

@@ -1,6 +1,6 @@
 """Work of the leader that changes no shared state. If it fails, it does so alone, with an alarm.
 
-An error inside the core is another matter, and ends the process: see `Leader._guarded`.
+An error inside the core is another matter, and ends the term: see `Leader._guarded`.
 """
 
 import logging
@@ -19,12 +19,21 @@ log = logging.getLogger(__name__)
 UNFORESEEN = "some work of the leader failed in a way that was not foreseen"
 
 
+class LongTurn(Exception):
+    """The watchdog has interrupted the work. No handler in the core takes it for a refusal."""
+
+
+def report(what: str, bug: BaseException) -> str:
+    """Log the traceback, and return the cause in words."""
+    log.error(UNFORESEEN, exc_info=bug, extra={"work": what})
+    return f"{type(bug).__name__}: {bug}"
+
+
 def refusing(review: Callable[[], CarouselError | None]) -> CarouselError | None:
     try:
         return review()
     except Exception as bug:
-        log.exception(UNFORESEEN, extra={"work": "a review"})
-        cause = f"{type(bug).__name__}: {bug}"
+        cause = report("a review", bug)
         return Internal(f"the leader's review failed, so nothing was accepted: {cause}")
 
 
@@ -40,8 +49,7 @@ def alone(context: Context, what: str) -> Iterator[None]:
         if isinstance(error, CarouselError | OSError) and not isinstance(error, Internal):
             log.warning("%s failed", what, extra={"cause": cause})
         else:
-            log.exception(UNFORESEEN, extra={"work": what})
-            cause = f"{type(error).__name__}: {cause}. The leader's log has more"
+            cause = f"{report(what, error)}. The leader's log has more"
         message = f"{what} failed, and will be tried again: {cause}"
         context.raise_alarm(Alarm("leader_work_failing", what, message))
     else:
