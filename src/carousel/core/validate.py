@@ -1,13 +1,17 @@
 """Works out every derived count and index again from the facts. Slow, so only tests call it."""
 
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Iterator
 
 import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import DELETING, GONE, STAGED, Copy, Store
-from carousel.core.catalog.records import TaskState
+from carousel.core.catalog import standing
+from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Flaw, TaskState, unpack
 from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.steps import Ints
 from carousel.core.context import Context
 from carousel.core.engine import Engine
 from carousel.core.outputs.delivery.owed import owed, untold
@@ -19,6 +23,7 @@ from carousel.core.tasks.attempts import TaskQueue
 from carousel.core.tasks.backlog import PARKED, QUEUED, RESTING
 from carousel.core.tasks.queues import HELD_STATES, TaskQueues
 from carousel.core.tasks.workforce import Workforce
+from carousel.protocol import excuses
 
 
 class Inconsistent(Exception):
@@ -29,6 +34,7 @@ def validate(engine: Engine[Scheduler]) -> None:
     """Call it just after a step."""
     context, of = engine.context, engine.scheduler
     _catalog(context)
+    _flaws(context.catalog)
     _sealed(context.catalog)
     _buffer(context, of.buffer)
     _visits(of.visits)
@@ -68,6 +74,52 @@ def _catalog(context: Context) -> None:
             raise Inconsistent(f"{campaign.name} has held tasks, and no failure to show for it")
     connected = {node.peer: node for node in context.nodes if node.peer is not None}
     _same("nodes by connection", context.node_at, connected)
+
+
+def _flaws(catalog: Catalog) -> None:
+    """The review asks what each task has read. This goes the other way, from each cause down."""
+    derived: dict[tuple[Campaign, Flaw], set[int]] = defaultdict(set)  # rows
+    for member in catalog.campaigns:
+        for flaw, rows in _own_flaws(catalog, member):
+            derived[member, flaw].update(rows.tolist())
+    heads = (it for it in catalog.campaigns if it is it.root and not (it.step or it.supplies))
+    for member in (it for head in heads for it in standing.makers_first(head)):
+        for flaw in Flaw if derived or member.facts.flaws else ():
+            made = np.flatnonzero(member.state[:] == TaskState.COMMITTED)
+            rows = np.intersect1d(made, np.array(list(derived[member, flaw]), np.int32))
+            keys, root = member.root.versions.keys(member, rows), member.root
+            for reader in root.readers:
+                if step := reader.step:
+                    derived[reader, flaw].update(step.row.values[step.readers_of(keys)[1]].tolist())
+            if root.supplies and len(rows):
+                derived[root.supplies, flaw].update(range(root.supplies.tasks.count))
+            kept = np.flatnonzero(standing.flaws(member, slice(None)) & int(flaw))
+            what = f"{flaw.name} outputs of {member.name}"
+            _same(f"number of {what}", standing.count(member, flaw), len(kept))
+            if its := flaw is Flaw.WITHDRAWN and member.facts.flaws.get(flaw):
+                _same(
+                    f"bytes read for {what}", its.input_bytes, catalog.input_bytes_of(member, kept)
+                )
+            if not standing.under_review(catalog, member):
+                _same(what, kept.tolist(), rows.tolist())
+
+
+def _own_flaws(catalog: Catalog, member: Campaign) -> Iterator[tuple[Flaw, Ints]]:
+    for revision in member.facts.half_redone:
+        yield Flaw.WITHDRAWN, np.flatnonzero(member.made_by(revision))
+    for tasks, counts in member.facts.doubts:
+        if excuses.without(counts, member.spec.may_fail):
+            yield Flaw.DOUBTFUL, unpack(tasks)
+    reader = member.step.supplier if member.step else member.root
+    if reader and reader.id in catalog.site.outdated_roots:
+        differing, corrected = unpack(catalog.site.differing), catalog.files.corrected
+        for row in range(member.tasks.count):
+            files = reader.tasks.inputs if member.step else member.inputs(row)
+            old = (it for it in files if member.attempt[row] < corrected[it])
+            if np.isin(files, differing).any() or any(
+                it not in catalog.files.retired for it in old
+            ):
+                yield Flaw.OUTDATED, np.array([row])
 
 
 def _sealed(catalog: Catalog) -> None:
