@@ -263,6 +263,17 @@ def test_a_search_for_all_members_says_that_there_is_no_index(small):
         small.operator.inventory(InventoryQuery(by="entry", members=True))
 
 
+def test_a_file_that_a_scan_found_changed_is_named_until_it_is_corrected(small, tmp_path):
+    small("get", "/a", "--to", "got")
+    for text in "n", "new":
+        (tmp_path / "raw/a").write_text(text)
+        assert "1 known file, such as /a" in small("inventory", "scan", "raw")
+    small("inventory", "correct", "cluster/differing.parquet", "--yes")
+    assert "known file" not in small("inventory", "scan", "raw")
+    small("get", "/a", "--to", "got", "--overwrite")
+    assert (tmp_path / "got/a").read_text() == "new"
+
+
 def test_a_get_names_the_retired_files_that_it_leaves_out(small, tmp_path):
     (tmp_path / "raw/b").write_text("b")
     small("inventory", "scan", "raw")

@@ -14,7 +14,7 @@ import socket
 import stat
 import time
 import zlib
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import cache, partial
 from io import FileIO
@@ -30,10 +30,10 @@ from carousel.client.own_folder import own_folder
 from carousel.common import files, streams, units
 from carousel.common.eventlog import EventLog
 from carousel.common.waits import first, in_thread
-from carousel.config import Site
 from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, NotFound, Unavailable
 from carousel.inputs import selection
 from carousel.net import native
+from carousel.own_files import require_writable
 from carousel.protocol.commands import DOWNLOAD, CampaignSpec, ChangeCampaign
 from carousel.protocol.paths import render
 from carousel.protocol.status import CampaignStatus
@@ -310,19 +310,6 @@ class Download:
         self._asked.discard(entry.name)
         if not self._asked:
             self._over.set()
-
-
-def require_writable(site: Site, paths: Iterable[str]) -> None:
-    """Refuse any path in the archive or among the cluster's own files, wherever links lead."""
-    kept = dict.fromkeys(map(str, site.own_paths), "among the cluster's own files")
-    archives = map(os.path.realpath, site.cluster.archives)
-    kept |= dict.fromkeys(archives, "in the archive, which is only read")
-    real_folder = cache(os.path.realpath)
-    for path in paths:
-        folder, name = os.path.split(path)
-        real = f"{real_folder(folder).rstrip('/')}/{name}/"
-        for place in (it for it in kept if real.startswith(f"{it}/")):
-            raise BadInput(f"{path} is {kept[place]}: name another folder")
 
 
 def with_retired(result: Downloaded, retired: list[str], asked: Sequence[str]) -> Downloaded:

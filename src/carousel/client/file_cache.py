@@ -29,13 +29,13 @@ from carousel.client.downloads import (
     local_path,
     noted_checksums,
     progress_line,
-    require_writable,
 )
 from carousel.client.listing import Entry
 from carousel.client.loops import SIGNALS_S, Loop
 from carousel.client.own_folder import own_folder
 from carousel.common import files
 from carousel.errors import CarouselError, Unavailable
+from carousel.own_files import require_writable
 
 LINE_EVERY_S = 10
 MEMBERS = ".carousel-members"  # in the cache, since a bundle is both a file and their folder

@@ -45,7 +45,7 @@ def compare_inventory(
         has_keys = any(isinstance(site, S3Config) for site in sites)  # in which `//` is no `/`
         offered = comparison.under_known_names(archive, offered, 1 if has_keys else 2)
     if request.verb == "scan":
-        sifted = comparison.sift(archive, offered, shape, request.unchanged)
+        sifted = comparison.sift(archive, offered, shape, request.unchanged, unpack(changed))
         offered, differing, found.unproven, found.namesakes, surplus, scanned = sifted
         if surplus:
             found.notes.append(f"left out {count_of(surplus, 'file')} with two copies elsewhere")
@@ -53,8 +53,8 @@ def compare_inventory(
     if request.verb == "retire":
         changes = comparison.retire(archive, offered)
     else:
-        changes = comparison.compare(archive, offered, request.verb == "correct", request.unchanged)
-        changes = comparison.sparing_returns(archive, changes, unpack(changed))
+        words = request.verb == "correct", request.unchanged, unpack(changed)
+        changes = comparison.compare(archive, offered, *words)
     if any(sites) and len(changes.added):
         comparison.refuse_urls(changes.added)
     for table, path in zip(changes, paths, strict=True):

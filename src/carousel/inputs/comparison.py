@@ -19,38 +19,31 @@ from carousel.inputs.source import shown
 from carousel.inputs.unplaced import COPIES, Guesser, Shape, has_two_copies, in_same_library
 from carousel.protocol.base import NO_CHECKSUM
 
+_NO_IDS = np.zeros(0, np.int32)
 _PLACES = ["size", *(copy + column for copy in COPIES for column in ("cartridge", "position"))]
 
 
 def compare(
-    archive: Archive, offered: pa.Table, correct: bool = False, unchanged: bool = False
+    archive: Archive,
+    offered: pa.Table,
+    correct: bool = False,
+    unchanged: bool = False,
+    differing: Ids = _NO_IDS,
 ) -> Changes:
-    """Do as `inventory.compare` would with the whole inventory."""
+    """Do as `inventory.compare` would with the whole inventory.
+
+    The `differing` files are known to differ from their entries.
+    """
     inventory.require_columns(offered)
     ids = _named(archive, offered)
     if not inventory.is_estimated(offered) and offered["position"].null_count < len(offered):
         places = pl.concat([pl.DataFrame(offered.select(_PLACES)), archive.take(ids, _PLACES)])
         ids = distinct(np.concatenate([ids, *_near(archive, places)])).astype(np.int32)
-    changes = _on(archive, ids, lambda known: inventory.compare(known, offered, correct, unchanged))
+    words = offered, correct, unchanged, np.isin(ids, differing)
+    changes = _on(archive, ids, lambda known: inventory.compare(known, *words))
     if len(archive) + len(changes.added) > inventory.MAX_FILES:
         raise TooLarge(f"an inventory holds {inventory.MAX_FILES:,} files at most")
     return changes
-
-
-def sparing_returns(archive: Archive, changes: Changes, differing: Ids) -> Changes:
-    """A retired file that returns with its checksum has its content, unless it is `differing`."""
-    if not len(table := changes.corrected):
-        return changes
-    ids = table["id"].to_numpy()
-    same = ~archive.is_listed(ids) & ~np.isin(ids, differing)
-    same &= table["adler32"].to_numpy() != NO_CHECKSUM
-    for column in "size", "adler32":
-        same &= table[column].to_numpy() == archive.column(column, ids).to_numpy()
-    if not same.any():
-        return changes
-    if "gained" in table.column_names:
-        same, table = same | table["gained"].to_numpy(), table.drop_columns("gained")
-    return changes._replace(corrected=table.append_column("gained", pa.array(same)))
 
 
 def unexplained(offered: pa.Table, changes: Changes) -> list[str]:
@@ -121,10 +114,13 @@ class Sifted(NamedTuple):
     ids: tuple[Ids, Ids]  # of the `differing` files, and of the known files that match
 
 
-def sift(archive: Archive, found: pa.Table, shape: Shape, vouched: bool = False) -> Sifted:
+def sift(
+    archive: Archive, found: pa.Table, shape: Shape, vouched: bool = False, changed: Ids = _NO_IDS
+) -> Sifted:
     """Sort out what a scan has found. A known file keeps its entry, retired or not.
 
     It gains a copy in another library if a checksum will catch a wrong one, or that is `vouched`.
+    One that is known to have `changed` matches its entry again only by a checksum.
     """
     inventory.require_columns(found)
     files = pl.DataFrame(found).with_row_index("row")
@@ -135,6 +131,8 @@ def sift(archive: Archive, found: pa.Table, shape: Shape, vouched: bool = False)
     summed = pl.min_horizontal("adler32", "old_adler32") != NO_CHECKSUM
     differs = pl.col("size") != pl.col("old_size")
     differs |= summed & (pl.col("adler32") != pl.col("old_adler32"))
+    both = both.with_columns(was_changed=np.isin(ids[listed], changed))
+    differs |= ~summed & pl.col("was_changed")
     libraries = [*shape.sites, *shape.recorded]
     others = both.filter(~(own := in_same_library(libraries, "old_")))
     surplus = ~differs & has_two_copies("old_") & ~in_same_library(libraries, "old_second_")

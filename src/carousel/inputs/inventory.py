@@ -445,12 +445,17 @@ def _with_ids(files: pl.DataFrame, retired: bool | None = None) -> pa.Table:
 
 
 def compare(
-    known: pa.Table, offered: pa.Table, correct: bool = False, unchanged: bool = False
+    known: pa.Table,
+    offered: pa.Table,
+    correct: bool = False,
+    unchanged: bool = False,
+    differing: NDArray[np.bool_] | None = None,
 ) -> Changes:
     """A file may move, or gain a checksum, a dataset or a second copy. Only to `correct` may it
     change otherwise. One that was retired comes back as it is offered.
 
     An entry with no checksum may move or gain one only on the word that its file is `unchanged`.
+    `differing` says for each known file whether a scan has found it changed.
     """
     estimated = is_estimated(offered)
     offer = _checked(offered)
@@ -471,11 +476,13 @@ def compare(
     both = unplaced.with_known_places(
         both.with_columns(retired=pl.Series(other)), correct, is_named
     )
+    found = differing is not None and pl.Series(differing[both["id"].to_numpy()])
+    both = both.with_columns(differing=found)
     if correct:
-        other |= both.select(_rewritten(is_stated)).to_series().to_numpy()
+        other |= both.select(_rewritten(pl.col("differing") | is_stated)).to_series().to_numpy()
     dataset = pl.when(pl.col("dataset") != "").then("dataset").otherwise("old_dataset")
     corrected = _with_known_orders(both.filter(other)).with_columns(dataset)
-    corrected = corrected.select("id", *WITH_ORDERS.names, gained=pl.lit(False))
+    corrected = corrected.select("id", *WITH_ORDERS.names, gained=_returns_unchanged())
     both = _matched(both.filter(~other) if corrected.height else both)
     moved = _moves(_with_known_orders(both), correct)
     if not (correct or unchanged):
@@ -528,7 +535,7 @@ def _matched(both: pl.DataFrame) -> pl.DataFrame:
     return both.with_columns(unplaced.take("second_", "old_second_", pl.col("is_first")))
 
 
-def _rewritten(is_stated: bool) -> pl.Expr:
+def _rewritten(is_stated: pl.Expr) -> pl.Expr:
     """In a correction, only equal checksums show that a file has its old content, if it is at a new
     place or `is_stated` to be written anew. Nothing shows that what was read earlier had a checksum
     that is given only now.
@@ -540,6 +547,13 @@ def _rewritten(is_stated: bool) -> pl.Expr:
     summed = pl.col("adler32") != NO_CHECKSUM
     unproven = _elsewhere("") | _second_has_moved() | is_stated
     return differs("size") | pl.when(summed).then(differs("adler32")).otherwise(unproven)
+
+
+def _returns_unchanged() -> pl.Expr:
+    """A retired file that returns with its checksum has its content, unless it is `differing`."""
+    same = (pl.col(it) == pl.col(f"old_{it}") for it in ("size", "adler32"))
+    is_summed = pl.col("adler32") != NO_CHECKSUM
+    return pl.all_horizontal("retired", is_summed, ~pl.col("differing"), *same)
 
 
 def _second_has_moved() -> pl.Expr:
