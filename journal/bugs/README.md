@@ -1282,3 +1282,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [second-header-in-other-case-swaps-columns](second-header-in-other-case-swaps-columns.md) | A second header in another case swapped columns |
 | [hung-destination-ends-storage-nodes](hung-destination-ends-storage-nodes.md) | A hung destination ended every storage node |
 | [renew-all-drops-the-sites-authority](renew-all-drops-the-sites-authority.md) | `renew all` dropped the site's own authority |
+| [remainder-keeps-the-old-calibration](remainder-keeps-the-old-calibration.md) | A remainder kept the old calibration beside a new `shared`, and lost its table's columns |

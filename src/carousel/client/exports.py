@@ -11,6 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from carousel.common import files
+from carousel.core.catalog.bulk import DATASET, FIELD
 from carousel.errors import BadInput
 from carousel.inputs.listings import as_line
 from carousel.inputs.tables import TRIMMED
@@ -70,16 +71,18 @@ def write_list(names: pl.LazyFrame, path: Path) -> None:
 
 
 def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int:
-    """The manifest's part `left`, and the tasks that were skipped, with any table's datasets."""
-    given = ["dataset"] * ("dataset" in pq.read_schema(manifest).names)
-    tasks, empty = 0, pl.DataFrame(schema=dict.fromkeys(["task", "file", *given], pl.String))
+    """The manifest's part `left`, and the skipped tasks, with any table's kept columns."""
+    listed = pq.read_schema(manifest).names
+    given = {it: it.removeprefix(FIELD) for it in listed if it == DATASET or it.startswith(FIELD)}
+    tasks = 0
+    empty = pl.DataFrame(schema=dict.fromkeys(["task", "file", *given.values()], pl.String))
 
     def parts() -> Iterator[pl.DataFrame]:
         nonlocal tasks
         yield empty  # an empty remainder still has its header
         for left in _batches(manifest, ["task", "inputs", *given]):
             tasks += left.height
-            yield left.rename({"inputs": "file"}).explode("file")
+            yield left.rename({"inputs": "file"} | given).explode("file")
         if skipped is not None:
             names = pl.DataFrame(skipped)
             tasks += names.height

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from carousel.coordinator.ledger import Pages
 from carousel.coordinator.steps import Lineage
 from carousel.core.catalog import succession
-from carousel.core.catalog.bulk import DATASET, TaskBatch
+from carousel.core.catalog.bulk import DATASET, FIELD, INPUTS_BEFORE, TaskBatch
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.records import Flaw, Phase, TaskFlag, TaskState
 from carousel.core.catalog.standing import flaws
@@ -49,6 +49,7 @@ class Books:
     wanted: NDArray[np.bool_] | None = None  # the rows to write, whatever the part
     datasets: tuple[list[str], NDArray[np.int32]] | None = None  # the names, and each row's number
     folders: Folders | None = None
+    has_shared: bool = False
 
     @classmethod
     def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
@@ -59,6 +60,7 @@ class Books:
         # A held output that is superseded may be its task's last version, so it can be fetched.
         held = (rows := campaign.held())[campaign.state[rows] == TaskState.SUPERSEDED]
         flags[held[kept(campaign, held)]] &= ~np.uint16(TaskFlag.DROPPED | TaskFlag.DELETED)
+        arity = campaign.root.facts.declared.arity or Arity()
         return cls(
             campaign.id,
             campaign.facts.phase == Phase.CANCELLED,
@@ -76,7 +78,8 @@ class Books:
                 for redo in ([] if is_redo else campaign.family[1:])
             ],
             Lineage.of(campaign.step) if campaign.step else None,
-            folders=(campaign.root.facts.declared.arity or Arity()).folders,
+            folders=arity.folders,
+            has_shared=arity.followed,
         )
 
     def of_only(self, rows: dict[int, NDArray[np.bool_]]) -> "Books":
@@ -196,12 +199,27 @@ def _pages(
             own, shared = pl.lit(names_in(cells.array(rows))), pl.col("inputs").list.slice(1)
             described = described.with_columns(inputs=pl.concat_list(own, shared))
         page = _with_outputs(described, found.collect()).to_arrow()
+        if part == "remainder" and not books.folders:
+            page = _with_its_columns(page, books, tasks, rows)
         if part == "remainder" and tasks.datasets:
             page = page.append_column(DATASET, tasks.datasets.array(rows))
         elif books.datasets:
             all_names, numbers = books.datasets
             page = page.append_column(DATASET, pa.array(all_names, pa.string()).take(numbers[rows]))
         yield page
+
+
+def _with_its_columns(
+    page: pa.Table, books: Books, tasks: TaskBatch, rows: NDArray[np.int32]
+) -> pa.Table:
+    """Add to a remainder what the campaign's own command needs of a task table."""
+    for name, cells in tasks.columns.items():
+        if name != DATASET:
+            page = page.append_column(FIELD + name, cells.array(rows))
+    if books.has_shared:
+        counts = pl.Series(tasks.table(rows)["files"]).list.len().cast(pl.String)
+        page = page.append_column(FIELD + INPUTS_BEFORE, counts.to_arrow())
+    return page
 
 
 def _tasks(

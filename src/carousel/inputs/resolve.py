@@ -10,7 +10,7 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from carousel.core.catalog.bulk import DATASET, FIELD, TaskBatch
+from carousel.core.catalog.bulk import DATASET, FIELD, INPUTS_BEFORE, TaskBatch
 from carousel.core.catalog.records import Patterns
 from carousel.core.plan.demand import distinct
 from carousel.errors import BadInput
@@ -149,6 +149,13 @@ def further(
     return Resolved(draft.tasks(), draft.unknown())
 
 
+_OTHER_SHARED = (
+    "would have more inputs than before: this remainder lists its campaign's shared files, and "
+    "`shared` names another. Delete the rows of those that it replaces. To add a file, delete the "
+    f"column {INPUTS_BEFORE}"
+)
+
+
 class _Draft:
     """Tasks with their own inputs, and the inputs of those that must be left out."""
 
@@ -257,7 +264,12 @@ class _Draft:
         if self._task_names is not None:
             table = table.add_column(0, "task", self._task_names.to_arrow().cast(pa.large_string()))
         for cells in self._fields:
-            table = table.append_column(cells.name, cells.to_arrow().cast(pa.large_string()))
+            if cells.name == FIELD + INPUTS_BEFORE:  # or an old shared file would pass for its own
+                self._refuse(
+                    np.diff(offsets) > cells.cast(pl.Int64, strict=False).to_numpy(), _OTHER_SHARED
+                )
+            else:
+                table = table.append_column(cells.name, cells.to_arrow().cast(pa.large_string()))
         return table
 
     def unknown(self) -> pa.Table:

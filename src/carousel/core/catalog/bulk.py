@@ -12,6 +12,8 @@ from carousel.core.catalog.texts import ABSENT, Chunk, Numerals, Texts, decoded
 
 NO_CARTRIDGE = -1
 FIELD = "field:"  # before the name of a column whose cells are placeholders
+# The column of a remainder that lists shared files: how many inputs each task had.
+INPUTS_BEFORE = "inputs_before"
 DATASET = "dataset"  # the column of a task table's datasets, if they are no placeholders
 SEARCHED_INPUTS = 1 << 16  # at a time
 SIFTED_IDS = 1 << 10

@@ -1,0 +1,32 @@
+"""A remainder runs as its tasks would have, or is refused."""
+
+from tests.support.clusters import Shell
+from tests.support.exports import tree
+
+
+def test_it_keeps_its_columns_and_no_old_shared_file_passes_for_a_new_one(tmp_path):
+    (raw := tmp_path / "raw").mkdir()
+    for name in ("a", "v1", "v2"):
+        (raw / name).write_text(name)
+    (tmp_path / "all.csv").write_text("task,file,first\nx,/raw/a,7\n")
+    script = "test -e {task}-{first}-is-mended; cat {input0} {input1} > {output}/{first}"
+    (carousel := Shell(tmp_path)).init("--time-scale", 5_000, "--coordinators", 1)
+
+    def submit(name, table, shared, script, status=0):
+        inputs = {"tasks": table, "shared": [shared]}
+        file = carousel.campaign(name, ["{script}", script], inputs, retries=0)
+        return carousel("submit", file, "--wait", status=status)
+
+    with carousel.cluster():
+        carousel("inventory", "add", carousel.json("library", "ingest", "raw")["inventory"])
+        submit("reco", "all.csv", "/raw/v1", script, status=3)
+        carousel("outputs", "reco", "--remainder", "left.csv")
+        mended = script.partition("; ")[2]
+        assert "Delete the rows" in submit("new", "left.csv", "/raw/v2", mended, status=2)
+        submit("same", "left.csv", "/raw/v1", mended)
+        rows = (tmp_path / "left.csv").read_text().splitlines(keepends=True)
+        (tmp_path / "left.csv").write_text("".join(it for it in rows if "v1" not in it))
+        submit("new", "left.csv", "/raw/v2", mended)
+        for name in ("same", "new"):
+            carousel("outputs", name, "--fetch", name, "--path", "{file}")
+    assert (tree(tmp_path / "same"), tree(tmp_path / "new")) == ({"7": b"av1"}, {"7": b"av2"})
