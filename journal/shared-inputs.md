@@ -99,4 +99,4 @@ Both sides send their whole list of mirrors, so no lost or late message needs a 
 ### Limits
 
 A scheduler that books every byte leaves mirrors no room. `Room.mirror_bytes` tells it how much to leave free for them.
-Their gain has not been measured on separate machines. The simulator's nodes hold no mirrors, so the seeded trials do not exercise them.
+Their gain has not been measured on separate machines. [One deleter for each copy](one-deleter-for-each-copy.md) has the later rules for when a mirror may go, and ends the trust in a private copy's old sum.

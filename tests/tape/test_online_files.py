@@ -101,6 +101,15 @@ async def test_a_file_whose_poll_fails_stays_listed_until_it_has_come_and_gone(t
         assert not rig.is_online(path)
 
 
+async def test_the_alarm_about_a_file_ends_once_it_is_pinned_again(tmp_path):
+    async with running(Rig(tmp_path)) as rig:
+        rig.failing.add(await rig.read(1))
+        rig.needed.clear()
+        await until(rig.list.obstacles)
+        await rig.read(1)
+        assert not rig.list.obstacles()
+
+
 async def test_a_file_that_the_site_has_lost_gives_its_room_back_in_the_end(tmp_path, monkeypatch):
     monkeypatch.setattr(online_files, "UNKNOWN_S", 0)
     async with running(Rig(tmp_path)) as rig:
@@ -150,7 +159,7 @@ async def test_a_release_that_hangs_keeps_no_other_file(tmp_path, monkeypatch):
     )
     async with running(Rig(tmp_path)) as rig:
         paths = [await rig.read(file) for file in range(20)]
-        rig.hanging = set(paths[:5])
+        rig.hanging = set(paths[:3])
         rig.needed.clear()
         await until(lambda: rig.listed() == sorted(rig.hanging))
-        assert not any(map(rig.is_online, paths[5:])) and rig.list.obstacles()
+        assert not any(map(rig.is_online, paths[3:])) and rig.list.obstacles()

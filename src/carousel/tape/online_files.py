@@ -239,6 +239,8 @@ class OnlineList:
         entry = self._entries[_key_of(path)]
         if not failure:
             entry.adler32, entry.is_bad = read.adler32, False
+            entry.failures, entry.unknown_since = 0, math.inf
+            self._unreleased.pop(entry, None)
             if entry.stored and entry.stored != entry.name:
                 self._summed.append(entry)
         self._leave(entry)

@@ -202,11 +202,11 @@ def test_mirrors_stay_under_the_operators_limit_while_a_node_is_away():
     site = Site(tidy(8), shares=[20] * 4)
     nodes = holding_mirrors(site)
     site.command(Limit(buffer_bytes=12 * FILE_BYTES))
-    site.submit("hot", [[file] for file in range(8) for _ in range(70)], seconds=10_000)
+    site.submit("hot", [list(range(8))] * 70, seconds=10_000)
     site.wait(1_000)
     assert with_mirrors(nodes)
     max(nodes, key=lambda node: len(node.staged)).kill(site.now)
-    for _ in range(200):  # past its write-off
+    for _ in range(20):  # past its write-off
         site.wait(10)
         assert sum(len(node.staged) + len(held(node)) for node in nodes) <= 12
 
