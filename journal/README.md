@@ -115,6 +115,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | entry | about |
 | --- | --- |
 | [whether-an-output-stands](whether-an-output-stands.md) | one stored fact says whether an output stands, and a review carries it down |
+| [commands-as-a-whole](commands-as-a-whole.md) | a command is expanded, checked as a whole, and only then recorded |
 | [whole-results](whole-results.md) | why an exit status of 0 is not a whole result |
 | [statuses-alone](statuses-alone.md) | judging a command by statuses, `may_fail`, and how strict a `script` is |
 | [containing-commands](containing-commands.md) | leaving no process behind |

@@ -1157,6 +1157,15 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [collect-trusts-the-nodes-copies](collect-trusts-the-nodes-copies.md) | `collect` removed a file whose successor was damaged at the destination |
 | [rucio-dataset-closed-short](rucio-dataset-closed-short.md) | `register` closed a dataset that lacked tasks' files |
 | [flawed-outputs-pass-for-good](flawed-outputs-pass-for-good.md) | Outdated and doubtful outputs were approved, delivered, summed and registered |
+| [command-takes-another-owners-outputs](command-takes-another-owners-outputs.md) | One owner's command superseded another owner's outputs |
+| [repeated-redo-of-a-reduction-amends](repeated-redo-of-a-reduction-amends.md) | A repeated redo of a reduction undid a later `amend` |
+| [cancel-skips-ended-steps](cancel-skips-ended-steps.md) | `cancel` did nothing to a step that had ended |
+| [commands-miss-the-rounds](commands-miss-the-rounds.md) | `resume` and `--missing-inputs` did not get through a reduction |
+| [trials-rerun-has-no-review](trials-rerun-has-no-review.md) | A trial's `amend` was answered before its redo was reviewed, or had claims |
+| [trial-passes-without-cancelled-tasks](trial-passes-without-cancelled-tasks.md) | A trial passed without the tasks of a cancelled rerun |
+| [failed-trial-task-splits-a-group](failed-trial-task-splits-a-group.md) | One failed task of a trial cut its group in two |
+| [trials-outputs-in-another-folder](trials-outputs-in-another-folder.md) | A late destination put a trial's outputs in another folder |
+| [amended-file-in-a-sent-folder](amended-file-in-a-sent-folder.md) | `amend --send lib/scale.py` left the old code running |
 | [status-derives-flaws-for-each-row](status-derives-flaws-for-each-row.md) | `status` during a large redo stopped all commits |
 | [second-scan-ends-a-change](second-scan-ends-a-change.md) | A second scan made outdated outputs good again |
 | [correcting-a-shared-file-stops-commits](correcting-a-shared-file-stops-commits.md) | `inventory correct` of a file that millions of tasks share stopped all commits |

@@ -8,7 +8,6 @@ from typing import Any
 from urllib.parse import unquote
 
 import msgspec
-import numpy as np
 from aiohttp import web
 from msgspec.structs import replace
 
@@ -16,13 +15,11 @@ from carousel.config import Endpoint, Site, closed_endpoint, endpoint_of
 from carousel.coordinator import downloads, webhooks
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.claims import lacking
 from carousel.core.catalog.records import Phase
 from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.ties import head_of
 from carousel.core.outputs.delivery.redirect import destinations_after
 from carousel.core.people.groups import check_priority
-from carousel.core.steps.cascade import reopened
 from carousel.core.views import stops
 from carousel.errors import BadInput, Conflict, Forbidden
 from carousel.net import http
@@ -85,7 +82,7 @@ def _changes_payload(amend: c.Amend) -> bool:
 
 
 def _check_right(request: web.Request, catalog: Catalog, command: c.Command) -> None:
-    """An owner may steer their own campaigns, and nothing else."""
+    """An owner steers only their own campaigns. `reach.require_own` sees to what a redo takes."""
     identity = request[http.IDENTITY]
     if identity.person and getattr(command, "program", None):
         raise Forbidden(
@@ -110,17 +107,6 @@ def _check_right(request: web.Request, catalog: Catalog, command: c.Command) -> 
     if isinstance(command, c.SetHook) and command.url:
         webhooks.require_elsewhere(command.url)
         webhooks.require_elsewhere(command.proxy or "")
-    if not isinstance(command, c.Redo):
-        return
-    root = catalog.campaign(command.campaign).root
-    step = (root.supplies or root).step
-    # A step's redo makes again, and so supersedes, those of its inputs that are gone.
-    while step:
-        if lacking(step.parent, keys := np.arange(step.parent.versions.count)).any():
-            _require_owner(request, catalog, step.parent.name)
-        elif not len(reopened(step.parent, keys)):
-            break
-        step = step.parent.step
 
 
 def _own_group(request: web.Request, catalog: Catalog) -> str:

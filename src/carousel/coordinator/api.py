@@ -589,7 +589,9 @@ async def _command(watch: Watch, leading: LeaderContext, request: web.Request) -
     await calls.begin(leading, request, access.command_signature(request, command), check)
     if isinstance(command, SetHook):
         notifier.check(command)
-    if not (outcome := await calls.answer_repeat(leading, command)):
+    if outcome := await calls.answer_repeat(leading, command):
+        outcome = await changes.finish_repeat(leading, command, outcome)
+    else:
         async with sent.secured(leading.blobs, getattr(command, "settings", None)):
             outcome = await changes.command(leading, command, Caller(request))
     return changes.with_advice(leading, command, calls.of_all_copies(leading, outcome))

@@ -17,6 +17,7 @@ import pyarrow as pa
 from carousel.common.streams import sha256_of
 from carousel.coordinator import (
     calls,
+    expansions,
     growth,
     inquiries,
     members,
@@ -364,10 +365,33 @@ async def _plan_step(
 
 
 async def command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:
-    return await reductions.steer(leading, command, lambda one: _command(leading, one, caller))
+    """Expand it, check all that it comes to, and only then record that."""
+    if isinstance(command, DeleteOutputs):
+        return await reductions.delete(leading, command, caller)
+    whole = await reductions.expand(leading, command)
+    for each in (*whole.changes, *whole.redos):
+        await _check_words(leading, each)
+    if whole.redos or superseding.amends_a_trial(leading, command):
+        return await superseding.redo(leading, whole, caller)
+    if len(whole.changes) > 1:
+        return await expansions.carry_out(leading, whole.changes)
+    if isinstance(command, ChangeCampaign) and command.verb == "close":
+        return await growth.close(leading, command)
+    tasks = None
+    if isinstance(command, ChangeTasks) and command.tasks is not None:
+        campaign = leading.catalog.campaign(command.campaign)
+        tasks = await caller.awaits(leading.task_ids(campaign, command.tasks))
+    return await leading.leader.ask(leading.engine.command, command, tasks)
 
 
-async def _command(leading: LeaderContext, command: Command, caller: Caller) -> Outcome:
+async def finish_repeat(leading: LeaderContext, command: Command, first: Outcome) -> Outcome:
+    """See to the redos that an earlier copy of an amendment has begun."""
+    if not superseding.amends_a_trial(leading, command):
+        return first
+    return await superseding.finish_trial(leading, await reductions.expand(leading, command), first)
+
+
+async def _check_words(leading: LeaderContext, command: Command) -> None:
     if isinstance(command, Amend | Redo):
         await _check_new_command(leading, command)
         await _check_new_label(leading, command)
@@ -378,19 +402,8 @@ async def _command(leading: LeaderContext, command: Command, caller: Caller) -> 
             destination.check_url(route.url)
         if change.path is not None:
             destination.check_template(change.path)
-    if isinstance(command, ChangeCampaign) and command.verb == "close":
-        return await growth.close(leading, command)
-    if isinstance(command, Redo):
-        if command.replace_superseded:
-            raise BadInput(destination.NO_REPLACING)
-        return await superseding.redo(leading, command, caller)
-    if isinstance(command, DeleteOutputs):
-        return await superseding.delete(leading, command, caller)
-    tasks = None
-    if isinstance(command, ChangeTasks) and command.tasks is not None:
-        campaign = leading.catalog.campaign(command.campaign)
-        tasks = await caller.awaits(leading.task_ids(campaign, command.tasks))
-    return await leading.leader.ask(leading.engine.command, command, tasks)
+    if isinstance(command, Redo) and command.replace_superseded:
+        raise BadInput(destination.NO_REPLACING)
 
 
 def with_advice(leading: LeaderContext, command: Command, outcome: Outcome) -> Outcome:

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import time
 from collections import defaultdict, deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import partial
@@ -154,6 +154,12 @@ class Leader:
         self, call: Callable[[float, int, *Arguments], None], *arguments: *Arguments
     ) -> Outcome:
         """Make a request of the core, and wait for its durable answer."""
+        return await self.post(call, *arguments)
+
+    def post(
+        self, call: Callable[[float, int, *Arguments], None], *arguments: *Arguments
+    ) -> Awaitable[Outcome]:
+        """Make the request at once. Those that are posted in one turn share one append."""
         self.engine.signer.admit(SIGNATURE.get())
         request = next(self._requests)
         reply: asyncio.Future[Outcome] = self._loop.create_future()
@@ -166,7 +172,7 @@ class Leader:
         self.feed(signed)
         if self.engine.context.ready.records:  # the next append steps the core, ahead of its pace
             self._append_due.set()
-        return await self._unless_ended(reply)
+        return self._unless_ended(reply)
 
     async def confirm(self) -> None:
         """Return once all that the catalog holds now is durable, and we are known to lead."""

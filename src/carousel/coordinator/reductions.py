@@ -2,26 +2,29 @@
 
 A reduction is a chain of ordinary steps with one command. Its *rounds*, `NAME.round1` and so on,
 cut each group into tasks. The last step, `NAME`, reads each group whole. So a step's own rules
-count each input once, and this module only makes the chain and steers it as one.
+count each input once, and this module only makes the chain and expands commands to it.
 journal/reductions.md has the design.
 """
 
-import asyncio
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
 from carousel.common.units import count
-from carousel.coordinator import mixing
+from carousel.coordinator import mixing, superseding
+from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
+from carousel.coordinator.expansions import Expansion
 from carousel.coordinator.leader import SIGNATURE
 from carousel.core.campaigns.intake import Candidate
+from carousel.core.catalog import doubts
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.records import TaskState
+from carousel.core.catalog.claims import live_readers
+from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
-from carousel.errors import BadInput
+from carousel.errors import BadInput, Conflict
 from carousel.protocol import commands as c
 
 ROUND = ".round"
@@ -31,8 +34,6 @@ OPEN_TASKS = 10**8  # that an open campaign is taken to come to
 _OWN_SETTINGS = {
     "intermediate": None, "discard_unread": None, "files_per_task": None, "bytes_per_task": None,
 }  # fmt: skip
-
-Carry = Callable[[c.Command], Awaitable[c.Outcome]]  # carries out a command for one campaign
 
 
 def steps_for(
@@ -102,52 +103,52 @@ def members(catalog: Catalog, name: str) -> list[Campaign]:
     return found
 
 
-async def steer(leading: LeaderContext, command: c.Command, carry: Carry) -> c.Outcome:
-    """Carry a command out. For a reduction, that may be for each of its steps."""
+async def expand(leading: LeaderContext, command: c.Command) -> Expansion:
+    """Return what a command stands for. For a reduction, that may be one for each of its steps."""
     name = getattr(command, "campaign", None) or ""
-    if not (steps := members(leading.catalog, name)):
-        return await carry(command)
+    steps = members(leading.catalog, name)
+    if isinstance(command, c.Redo):
+        return await _redo(leading, steps, command) if steps else Expansion(redos=[command])
+    if not steps:
+        return Expansion([command])
     is_last = name == steps[-1].name
     match command:
         case c.Amend():
-            return await _amend(leading, steps, command, carry)
-        case c.Redo():
-            return await _redo(leading, steps, command, carry)
-        case c.DeleteOutputs() if is_last:
-            return await _delete(steps, command, carry)
+            return Expansion(_amendments(steps, command))
         case c.SetOwner():
             pass
+        case c.ChangeCampaign(verb="cancel") if not is_last:
+            raise Conflict(
+                f"{name} is a round of {steps[-1].name}, which could have no whole result without "
+                f"it: `carousel cancel {steps[-1].name}`"
+            )
+        case c.ChangeCampaign(verb="cancel"):
+            steps = _not_read_by_others(steps)
         case c.ChangeCampaign() if is_last and command.verb != "close":
-            pass
+            steps = _live(steps, name)
         case c.ChangeTasks(tasks=None) if is_last:
-            pass
+            steps = _live(steps, name)
         case _:
-            return await carry(command)
-    return await _at_once(leading, [replace(command, campaign=it.name) for it in steps], carry)
+            return Expansion([command])
+    return Expansion([replace(command, campaign=it.name) for it in steps])
 
 
-async def _at_once(leading: LeaderContext, commands: list[c.Command], carry: Carry) -> c.Outcome:
-    """Carry out all of these or none. They reach the core in one turn of the loop, and so share
-    one append: no failover can leave the steps with different commands.
-    """
-    outcomes = [await carry(replace(command, dry_run=True)) for command in commands]
-    if not commands[0].dry_run:
-        ask, work = leading.leader.ask, leading.engine.command
-        outcomes = await asyncio.gather(*(ask(work, command, None) for command in commands))
-    return _together(outcomes)
+def _live(steps: list[Campaign], named: str) -> list[Campaign]:
+    """Leave out the cancelled steps, which would refuse the command, unless it names one."""
+    return [it for it in steps if it.name == named or it.facts.phase != Phase.CANCELLED]
 
 
-def _together(outcomes: list[c.Outcome]) -> c.Outcome:
-    told = [it for it in outcomes if it.changed] or outcomes[-1:]
-    sums = {key: sum(getattr(it, key) for it in told) for key in ("tasks", "removed_outputs")}
-    first, *others = (it.message for it in told)
-    message = "; ".join([first, *(it.removeprefix("dry run: ") for it in others)])
-    return replace(told[-1], message=message, **sums)
+def _not_read_by_others(steps: list[Campaign]) -> list[Campaign]:
+    """Leave out the rounds that have ended, and that a further step needs for its redos."""
+    needed = [
+        place + 1
+        for place, step in enumerate(steps[:-1])
+        if step.ended and any(reader not in steps for reader, _ in live_readers(step))
+    ]
+    return steps[max(needed, default=0) :]
 
 
-async def _amend(
-    leading: LeaderContext, steps: list[Campaign], amend: c.Amend, carry: Carry
-) -> c.Outcome:
+def _amendments(steps: list[Campaign], amend: c.Amend) -> list[c.Command]:
     settings, last = amend.settings, steps[-1].name
     if amend.campaign == last and settings and (settings.files_per_task or settings.bytes_per_task):
         raise BadInput(
@@ -159,60 +160,48 @@ async def _amend(
     if settings == c.SettingsChange():
         shared = replace(shared, settings=None)
     if shared == c.Amend(campaign=amend.campaign, dry_run=amend.dry_run):
-        return await carry(amend)
-    each: list[c.Command] = [
-        amend if it.name == amend.campaign else replace(shared, campaign=it.name) for it in steps
+        return [amend]
+    return [
+        amend if it.name == amend.campaign else replace(shared, campaign=it.name)
+        for it in _live(steps, amend.campaign)
     ]
-    return await _at_once(leading, each, carry)
 
 
-async def _redo(
-    leading: LeaderContext, steps: list[Campaign], redo: c.Redo, carry: Carry
-) -> c.Outcome:
+async def _redo(leading: LeaderContext, steps: list[Campaign], redo: c.Redo) -> Expansion:
     """A new command is for all the steps. Redoing a result redoes the partial results in it."""
-    each = [replace(redo, command=None)]
+    names = [redo.name, *(f"{redo.name[:56]}.part{n}" for n in range(2, len(steps) + 1))]
+    each = [replace(redo, campaign=it.name, name=x) for it, x in zip(steps, names, strict=True)]
     if redo.revision is not None:
-        names = [redo.name, *(f"{redo.name[:56]}.part{n}" for n in range(2, len(steps) + 1))]
-        pairs = zip(steps, names, strict=True)
-        each = [replace(each[0], campaign=step.name, name=name) for step, name in pairs]
-    elif redo.tasks is not None and redo.campaign == steps[-1].name:
-        rows = await leading.task_ids(steps[-1], redo.tasks)
-        if tasks := _first_tasks(steps, rows):
-            each = [replace(each[0], campaign=steps[0].name, tasks=tasks)]
-    if len(each) == 1 and not redo.command:
-        return await carry(each[0])
-    outcomes = [await carry(replace(it, dry_run=True)) for it in each]
-    if redo.command:
-        amend = c.Amend(campaign=steps[-1].name, command=redo.command, dry_run=redo.dry_run)
-        await _amend(leading, steps, amend, carry)
-    if redo.dry_run:  # the first that has work reaches the later steps, so a sum would be too high
-        return next((it for it in outcomes if it.tasks), outcomes[-1])
-    if redo.revision is not None:
-        # From here on, the next leader would finish the redo of each step by itself.
-        async with leading.redo_lock:
-            fresh = [it for it in each if not leading.engine.redos.repeat(it, None)]
-            withdrawals = (leading.leader.ask(leading.engine.withdraw, it) for it in fresh)
-            withdrawn = await asyncio.gather(*withdrawals)
-        outcomes = [await carry(it) for it in each]
-        return _together([it for it in outcomes if it.changed] or withdrawn or outcomes)
-    return await carry(each[0])
+        pass
+    elif redo.campaign != steps[-1].name:
+        each = [redo]
+    elif redo.doubtful:  # the last first, since the redo of a round supersedes later outputs
+        doubted = [it for it, step in zip(each, steps, strict=True) if doubts.task_names(step)]
+        each = doubted[::-1] or [redo]
+    elif redo.tasks is not None:
+        tasks = _first_tasks(steps, await leading.task_ids(steps[-1], redo.tasks))
+        each = [replace(each[0], tasks=tasks) if tasks else redo]
+    amend = c.Amend(campaign=steps[-1].name, command=redo.command, dry_run=redo.dry_run)
+    return Expansion(_amendments(steps, amend) if redo.command else [], each)
 
 
 def _first_tasks(steps: list[Campaign], rows: np.ndarray) -> list[str]:
-    """Name the first round's committed tasks from which these tasks of the last step stem."""
+    """Name the first round's tasks from which these tasks of the last step stem."""
     keys = steps[-1].versions.keys(steps[-1], rows)
     for step in filter(None, (it.step for it in reversed(steps[1:]))):
         keys = np.unique(step.sources_of(keys)[0])
-    return list(map(str, keys[steps[0].versions.states(keys) == TaskState.COMMITTED].tolist()))
+    return list(map(str, keys[steps[0].versions.states(keys) != TaskState.ABANDONED].tolist()))
 
 
-async def _delete(steps: list[Campaign], delete: c.DeleteOutputs, carry: Carry) -> c.Outcome:
+async def delete(leading: LeaderContext, command: c.DeleteOutputs, caller: Caller) -> c.Outcome:
     """The figures are the last step's, since a client compares them with what it has fetched."""
-    outcome = await carry(delete)
+    outcome = await superseding.delete(leading, command, caller)
+    steps = members(leading.catalog, command.campaign)
+    rounds = steps[:-1] if steps and steps[-1].name == command.campaign else []
     signature = SIGNATURE.set(None)  # so that a repeat gets the last step's answer
     try:
-        each = (replace(delete, campaign=it.name, at_most=None) for it in steps[:-1])
-        partials = sum([(await carry(it)).tasks for it in each])
+        each = (replace(command, campaign=it.name, at_most=None) for it in rounds)
+        partials = sum([(await superseding.delete(leading, it, caller)).tasks for it in each])
     finally:
         SIGNATURE.reset(signature)
     if partials:

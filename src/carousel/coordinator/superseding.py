@@ -3,8 +3,9 @@
 import asyncio
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NoReturn
+from typing import NoReturn, cast
 
 import numpy as np
 import polars as pl
@@ -12,9 +13,10 @@ import pyarrow as pa
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from carousel.coordinator import calls, inventory, tables
+from carousel.coordinator import calls, expansions, inventory, tables
 from carousel.coordinator.callers import Caller
 from carousel.coordinator.context import LeaderContext
+from carousel.coordinator.expansions import Expansion
 from carousel.coordinator.leader import SIGNATURE
 from carousel.coordinator.ledger import Pages
 from carousel.core.campaigns import reach
@@ -22,6 +24,7 @@ from carousel.core.campaigns.controls import require_at_most
 from carousel.core.campaigns.reach import Part
 from carousel.core.campaigns.redo import Named
 from carousel.core.catalog import doubts
+from carousel.core.catalog.account import REDO_PATIENCE_S
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import (
@@ -34,40 +37,186 @@ from carousel.core.catalog.records import (
 from carousel.core.catalog.succession import states
 from carousel.core.catalog.ties import head_of, raw_steps_from
 from carousel.core.outputs import deletion
-from carousel.errors import BadInput, CarouselError, Conflict, TooLarge
+from carousel.errors import BadInput, CarouselError, Conflict, Forbidden, TooLarge
 from carousel.inputs import lookup
 from carousel.protocol.base import first_id
-from carousel.protocol.commands import DeleteOutputs, Outcome, Redo
+from carousel.protocol.commands import Amend, Command, DeleteOutputs, Outcome, Redo
 
 LOOK_EVERY_S, TRY_AGAIN_S = 2, 60
+REFUSALS = BadInput, Conflict, Forbidden, TooLarge
 
 
-async def redo(leading: LeaderContext, command: Redo, caller: Caller) -> Outcome:
-    parent, redos = leading.catalog.campaign(command.campaign), leading.engine.redos
+@dataclass(slots=True)
+class _Order:
+    """One of the redos that a command comes to."""
+
+    redo: Redo
+    named: Named | None = None
+    repeat: Outcome | None = None  # the answer, if it was carried out before
+    parts: list[Part] = field(default_factory=list)  # these two are from its review
+    notes: str = ""
+
+
+def amends_a_trial(leading: LeaderContext, command: Command) -> bool:
+    """Say whether it may bring redos."""
+    if not (isinstance(command, Amend) and (command.command or command.settings)):
+        return False
+    return leading.catalog.campaign(command.campaign).on_trial
+
+
+async def redo(leading: LeaderContext, whole: Expansion, caller: Caller) -> Outcome:
+    """Carry out a command that has redos, or may bring some. All refusals come before a record."""
+    first = (whole.redos or whole.changes)[0]
     async with leading.redo_lock:  # a repeat waits for the first, and then finds it done
-        named = None
-        if command.doubtful:
-            command = _with_doubtful_tasks(command, parent)
-        if command.tasks is not None:
-            named = await caller.awaits(_find(leading, parent, command.tasks))
-        repeat, known = redos.repeat(command, named), len(leading.catalog.campaigns)
-        if not repeat:
-            await inventory.require_same_folders(leading, parent, command.tasks)
-        with _owing_its_follow_up(leading, command):
-            outcome = repeat or await _carry_out(leading, command, named)
-            if (repeat or outcome.tasks) and not command.dry_run:
-                outcome = await _follow_up(leading, command.campaign, outcome)
-        linked = [new.name for new in leading.catalog.campaigns[known:] if new is not new.root]
-    if not repeat or outcome.changed:
-        for name in linked:  # without the lock: they may wait long for room, or for a node
+        orders = [await _order(leading, it, caller) for it in whole.redos]
+        known, changes = len(leading.catalog.campaigns), whole.changes
+        is_repeat = any(it.repeat or _has_begun(leading, it.redo) for it in orders)
+        for order in (it for it in orders if not it.repeat):
+            if changes:  # the amendment brings its command
+                order.redo = replace(order.redo, command=None)
+            await _review(leading, order)
+        if is_repeat or (orders and not any(_has_work(leading, it) for it in orders)):
+            changes = []  # they would undo any amendment since
+        reruns = [_Order(it) for it in expansions.check(leading, changes)]
+        for order in reruns:
+            await _review(leading, order)
+        if first.dry_run:
+            return await _foretell(leading, changes, orders, reruns)
+        outcome = await _record(leading, changes, orders)
+        new = leading.catalog.campaigns[known:]
+    # Without the lock: they may wait long for room, or for a node.
+    if linked := [it.name for it in new if it is not it.root]:
+        for name in linked:
             outcome = await leading.leader.ask(leading.engine.answer_when_settled, name, outcome)
-        return outcome
-    is_linked, head = command.name in leading.catalog.campaign_ids, head_of(parent)
-    if (is_linked or raw_steps_from(head)) and not command.dry_run:
-        answer = leading.engine.answer_when_claims_bind
-        return await leading.leader.ask(answer, command.name if is_linked else head.name, repeat)
+    elif not whole.redos or (is_repeat and not outcome.changed):
+        outcome = await _when_claims_bind(leading, whole, outcome)
+    return outcome
+
+
+async def _order(leading: LeaderContext, command: Redo, caller: Caller) -> _Order:
+    parent, named = leading.catalog.campaign(command.campaign), None
+    if command.doubtful:
+        command = _with_doubtful_tasks(command, parent)
+    if command.tasks is not None:
+        named = await caller.awaits(_find(leading, parent, command.tasks))
+    if not (repeat := leading.engine.redos.repeat(command, named)):
+        await inventory.require_same_folders(leading, parent, command.tasks)
+    return _Order(command, named, repeat)
+
+
+def _has_begun(leading: LeaderContext, command: Redo) -> bool:
+    return any(it.name == command.name for it in leading.engine.redos.unfinished())
+
+
+def _has_work(leading: LeaderContext, order: _Order) -> bool:
+    return bool(order.parts) or _would_withdraw(leading, order.redo).changed
+
+
+def _would_withdraw(leading: LeaderContext, command: Redo) -> Outcome:
+    return leading.engine.redos.withdraw(replace(command, dry_run=True))
+
+
+async def _review(leading: LeaderContext, order: _Order) -> None:
+    """Raise if it would be refused."""
+    command = order.redo
+    is_one_step = command.revision is None and not leading.engine.redos.in_production(command)
+    if command.dry_run or not is_one_step:  # or else `_supersede` refuses it just as early
+        order.parts, order.notes = await _reviewed(leading, command, order.named)
+        await _require_room(leading, command, order.parts)
+
+
+async def _foretell(
+    leading: LeaderContext, changes: Sequence[Command], orders: list[_Order], reruns: list[_Order]
+) -> Outcome:
+    """Answer a dry run. What the redos reach overlaps, so it is told once."""
+    redos, every = leading.engine.redos, [*orders, *reruns]
+    expansions.check(leading, changes)
+    told = await asyncio.gather(*expansions.post(leading, changes))
+    notes = "".join(dict.fromkeys(it.notes for it in every))
+    parts = await asyncio.to_thread(reach.merged, [part for it in every for part in it.parts])
     await leading.leader.confirm()
-    return repeat
+    if not orders:
+        outcome = expansions.together(told)
+        taken = await asyncio.to_thread(redos.in_brief, parts)
+        return replace(outcome, message=outcome.message + taken + notes)
+    order = next((it for it in orders if it.parts), orders[0])
+    withdrawal = _would_withdraw(leading, order.redo)
+    if order.parts:
+        words = next((it.command for it in changes if isinstance(it, Amend)), order.redo.command)
+        outcome = await asyncio.to_thread(redos.forecast, replace(order.redo, command=words), parts)
+        outcome.message += notes + f"; {withdrawal.message}" * withdrawal.changed
+    else:
+        outcome = order.repeat or _without_outputs(order.redo, withdrawal)
+    return _with_changes(outcome, changes, told)
+
+
+def _with_changes(of_redos: Outcome, changes: Sequence[Command], told: list[Outcome]) -> Outcome:
+    pairs = zip(cast(Sequence[Amend], changes), told, strict=True)
+    if not (names := ", ".join(change.campaign for change, its in pairs if its.changed)):
+        return of_redos
+    return replace(
+        of_redos, changed=True, message=f"{of_redos.message}; {names} run the new command"
+    )
+
+
+async def _record(
+    leading: LeaderContext, changes: Sequence[Command], orders: list[_Order]
+) -> Outcome:
+    """The changes and all withdrawals share one append. Any later leader would finish the rest."""
+    leader, engine = leading.leader, leading.engine
+    reruns, fresh = expansions.check(leading, changes), [it.redo for it in orders if not it.repeat]
+    engine.signer.admit(SIGNATURE.get())
+    with _owing_follow_ups(leading, [*(it.redo for it in orders), *reruns]):
+        posted = expansions.post(leading, changes)
+        answers = await asyncio.gather(*posted, *(leader.post(engine.withdraw, it) for it in fresh))
+        told, withdrawals = answers[: len(changes)], iter(answers[len(changes) :])
+        outcomes = []
+        for order in orders:
+            outcome = order.repeat or await _finish(leading, order, next(withdrawals))
+            if order.repeat or outcome.tasks:
+                outcome = await _follow_up(leading, order.redo.campaign, outcome)
+            outcomes.append(outcome)
+        if not orders:
+            return await _run_trial_again(leading, reruns, expansions.together(told))
+        worked = [it for it in outcomes if it.tasks] or outcomes[:1]
+        outcome = _with_changes(expansions.together(worked), changes, told)
+        return await _run_trial_again(leading, reruns, outcome)
+
+
+async def _run_trial_again(leading: LeaderContext, reruns: list[Redo], amended: Outcome) -> Outcome:
+    """Supersede the outputs of the revisions that an amendment has withdrawn."""
+    for command in reruns:
+        try:
+            outcome = await _supersede(leading, _Order(command), amended)
+        finally:
+            _stop_sparing(leading, command)
+        if outcome:
+            outcome = await _follow_up(leading, command.campaign, outcome)
+            amended = replace(amended, message=f"{amended.message}. {outcome.message}")
+    return amended
+
+
+async def finish_trial(leading: LeaderContext, whole: Expansion, amended: Outcome) -> Outcome:
+    """Do what an amendment that has lost its leader had yet to do before its answer."""
+    names = {it.campaign for it in whole.changes if isinstance(it, Amend)}
+    async with leading.redo_lock:
+        reruns = [it for it in leading.engine.redos.unfinished() if it.campaign in names]
+        with _owing_follow_ups(leading, reruns):
+            amended = await _run_trial_again(leading, reruns, amended)
+    return await _when_claims_bind(leading, whole, amended)
+
+
+async def _when_claims_bind(leading: LeaderContext, whole: Expansion, outcome: Outcome) -> Outcome:
+    """Wait for claims that an earlier copy of the command may have made."""
+    catalog, names = leading.catalog, [it.name for it in whole.redos]
+    head = head_of(catalog.campaign(cast(Amend, (whole.redos or whole.changes)[0]).campaign))
+    if not whole.redos:
+        names = [it.name for it in head.family[1:] if not it.ended]
+    names = [name for name in names if name in catalog.campaign_ids]
+    for name in names or [head.name] * bool(raw_steps_from(head)):
+        outcome = await leading.leader.ask(leading.engine.answer_when_claims_bind, name, outcome)
+    await leading.leader.confirm()
+    return outcome
 
 
 def _with_doubtful_tasks(command: Redo, parent: Campaign) -> Redo:
@@ -79,19 +228,22 @@ def _with_doubtful_tasks(command: Redo, parent: Campaign) -> Redo:
 
 
 @contextmanager
-def _owing_its_follow_up(leading: LeaderContext, command: Redo) -> Iterator[None]:
-    """Have the next leader give the redo's follow-up redo, if this one goes meanwhile."""
-    if command.dry_run or not leading.engine.redos.follow_up(command.campaign):
-        yield
-        return
-    _note_follow_up(leading, command.campaign, owed=True)
+def _owing_follow_ups(leading: LeaderContext, commands: Sequence[Redo]) -> Iterator[None]:
+    """Have the next leader give the follow-ups of these redos, if this one goes meanwhile."""
+
+    def note(*, owed: bool) -> None:
+        for supplier in suppliers:
+            _note_follow_up(leading, supplier, owed=owed)
+
+    suppliers = {it.campaign for it in commands if leading.engine.redos.follow_up(it.campaign)}
+    note(owed=True)
     try:
         yield
     except CarouselError:
         if not leading.leader.ended.done():
-            _note_follow_up(leading, command.campaign, owed=False)
+            note(owed=False)
         raise
-    _note_follow_up(leading, command.campaign, owed=False)
+    note(owed=False)
 
 
 def _note_follow_up(leading: LeaderContext, supplier: str, *, owed: bool) -> None:
@@ -105,8 +257,8 @@ async def _follow_up(leading: LeaderContext, supplier: str, first: Outcome) -> O
     if not (follow_up := leading.engine.redos.follow_up(supplier)):
         return first
     try:
-        outcome = await _carry_out(leading, follow_up, None)
-    except (BadInput, Conflict, TooLarge) as refusal:
+        outcome = await _carry_out(leading, follow_up)
+    except REFUSALS as refusal:
         cure = f"`carousel redo {follow_up.campaign} --name NEW --missing-inputs`"
         words = f". Inputs that are gone wait for {cure}, which is refused for now: {refusal}"
         return replace(first, message=first.message + words)
@@ -124,11 +276,11 @@ async def finish_redos(leading: LeaderContext) -> NoReturn:
         await asyncio.sleep(LOOK_EVERY_S)
         async with leading.redo_lock:
             for command in redos.unfinished():
-                refusals = suppress(BadInput, Conflict, TooLarge)  # `redo_unfinished` tells of it
+                refusals = suppress(*REFUSALS)  # `redo_unfinished` tells of it
                 with leading.leader.alone("finishing a redo"), refusals:
                     if not redos.repeat(command, None):
-                        with _owing_its_follow_up(leading, command):
-                            outcome = await _carry_out(leading, command, None)
+                        with _owing_follow_ups(leading, [command]):
+                            outcome = await _carry_out(leading, command)
                             await _follow_up(leading, command.campaign, outcome)
             for supplier in leading.catalog.site.follow_ups_owed:
                 with leading.leader.alone("finishing a redo"):
@@ -174,39 +326,40 @@ async def _sized(leading: LeaderContext, campaign: Campaign) -> deletion.Outputs
     return (await leading.offload.run(pages.rows, _outputs, pages, [campaign.id], None))[0]
 
 
-async def _carry_out(leading: LeaderContext, command: Redo, named: Named | None) -> Outcome:
-    """The caller holds `redo_lock`."""
-    leader, engine = leading.leader, leading.engine
+async def _carry_out(leading: LeaderContext, command: Redo) -> Outcome:
+    """Carry out a redo that nobody has just asked for. The caller holds `redo_lock`."""
+    await _review(leading, order := _Order(command))
+    return await _finish(leading, order, await leading.leader.ask(leading.engine.withdraw, command))
+
+
+async def _finish(leading: LeaderContext, order: _Order, withdrawal: Outcome) -> Outcome:
     try:
-        if command.revision is not None or command.dry_run:
-            withdrawal = await leader.ask(engine.withdraw, replace(command, dry_run=True))
-            parts, notes = await _reviewed(leading, command, named)
-            await _require_room(leading, command, parts)
-        if not command.dry_run:
-            withdrawal = await leader.ask(engine.withdraw, command)
-            outcome = await _supersede(leading, command, named, withdrawal)
-        elif parts:
-            outcome = await asyncio.to_thread(engine.redos.forecast, command, parts)
-            outcome.message += notes
-        else:
-            outcome = None
+        outcome = await _supersede(leading, order, withdrawal)
     finally:
-        if not (command.dry_run or leader.ended.done()):
-            leader.feed(engine.redos.spare, command, 0)
+        _stop_sparing(leading, order.redo)
     if outcome is None:
-        await leader.confirm()
-        withdrawal.message += f". It has no output to supersede, so there is no {command.name}"
-        return withdrawal
+        await leading.leader.confirm()
+        return _without_outputs(order.redo, withdrawal)
     outcome.message += f"; {withdrawal.message}" * withdrawal.changed
     return outcome
 
 
-async def _supersede(
-    leading: LeaderContext, command: Redo, named: Named | None, withdrawal: Outcome
-) -> Outcome | None:
+def _stop_sparing(leading: LeaderContext, command: Redo) -> None:
+    if not leading.leader.ended.done():
+        leading.leader.feed(leading.engine.redos.spare, command, 0)
+
+
+def _without_outputs(command: Redo, withdrawal: Outcome) -> Outcome:
+    words = f". It has no output to supersede, so there is no {command.name}"
+    return replace(withdrawal, message=withdrawal.message + words)
+
+
+async def _supersede(leading: LeaderContext, order: _Order, so_far: Outcome) -> Outcome | None:
     """Only now can the outputs of a revision no longer grow, so they are selected anew."""
+    command = order.redo
+    leading.leader.feed(leading.engine.redos.spare, command, REDO_PATIENCE_S)
     try:
-        parts, notes = await _reviewed(leading, command, named)
+        parts, notes = await _reviewed(leading, command, order.named)
         if not parts:
             return None
         for copying in leading.engine.redos.recopying(parts):
@@ -215,15 +368,21 @@ async def _supersede(
             outcome = await leading.leader.ask(leading.engine.redo_in_place, command, parts)
         else:
             outcome = await _declare(leading, command, parts)
-    except (BadInput, Conflict, TooLarge) as refusal:  # these would say that nothing was changed
-        if not withdrawal.changed:
+    except REFUSALS as refusal:  # these would say that nothing was changed
+        if not so_far.changed:
             raise
         raise CarouselError(
-            f"{withdrawal.message}, but its outputs cannot be redone yet: {refusal}. The redo goes "
+            f"{so_far.message}, but its outputs cannot be redone yet: {refusal}. The redo goes "
             "on by itself once that is mended"
         ) from None
     outcome.message += notes
     return outcome
+
+
+def _require_right(leading: LeaderContext, command: Redo, parts: list[Part]) -> None:
+    """A redo that a later leader takes up has no operator's word for it."""
+    if not (signature := SIGNATURE.get()) or signature.by_owner:
+        reach.require_own(leading.catalog, command, parts)
 
 
 async def _reviewed(
@@ -235,6 +394,7 @@ async def _reviewed(
         parts = await _in_turns(redos.select_in_turns(command, named))
     else:  # the core checks them again
         parts = await asyncio.to_thread(redos.select, command, named)
+    _require_right(leading, command, parts)
     if leading.catalog.campaign(command.campaign).root.supplies:
         ends = reach.dead_ends(leading.catalog, command, parts)
     else:
@@ -246,9 +406,9 @@ async def _reviewed(
         later = await _in_turns(redos.foresee_follow_up(follow_up, parts))
         if redos.needs_its_follow_up(command):
             reach.refuse_losses(leading.catalog, reach.dead_ends(leading.catalog, follow_up, later))
-    if follow_up and command.dry_run:
         later = await _in_turns(redos.foresee_follow_up(follow_up, parts, with_others=True))
-        if not all(part.in_place for part in later):
+        _require_right(leading, follow_up, later)
+        if command.dry_run and not all(part.in_place for part in later):
             forecast = await asyncio.to_thread(redos.forecast, follow_up, later)
             notes += f". To remake inputs of {follow_up.campaign}, {forecast.message}"
     return parts, notes

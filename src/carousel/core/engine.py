@@ -67,7 +67,7 @@ class Engine(Generic[S]):
         self.corrections = Corrections(context, self.scheduler, self._intake, self.outdated)
         self._growth = Growth(context, self.scheduler, self._intake)
         self.redos = Redos(context, self.scheduler, self._intake)
-        self._controls = Controls(
+        self.controls = Controls(
             context, self.scheduler, self._intake, self.outputs.deliveries, self.redos
         )
         context.observers += [self.scheduler.applied, self.outputs.applied]
@@ -238,7 +238,7 @@ class Engine(Generic[S]):
                 )
                 self._carry_out(request, change, command.dry_run)
             else:
-                self._controls.command(request, command, tasks)
+                self.controls.command(request, command, tasks)
 
     def add_members(self, now: float, request: int, blob: str, rows: int, what: str) -> None:
         with self._answering(now, request):

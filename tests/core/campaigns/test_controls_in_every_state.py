@@ -52,6 +52,7 @@ def commands(name):
     named.append(c.Redo(campaign=name, name="new", command=["mended"]))
     site = [*(c.SetCap(cap_bytes=n * FILE_BYTES) for n in (3, 16)), c.AddPool(name="gpu")]
     site += [c.Approve(campaign=name, reason="it looks right"), c.FinishUpgrade()]
+    site.append(c.AcceptRestore(campaign=name))
     return [(it, None) for it in plain] + [(it, [0]) for it in named] + [(it, None) for it in site]
 
 

@@ -1,5 +1,7 @@
 """Operators' commands, turned into records. A repeat changes nothing, and says so."""
 
+from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -52,7 +54,7 @@ class _Change:
     what: str
     records: list[r.Record]
     tasks: int = 0
-    withdrawn: NDArray[np.int32] | None = None  # an input for each claim that ends
+    withdrawn: list[tuple[Campaign, Tasks | None]] | None = None  # whose claims end. None: all
     reopened: Tasks = field(default_factory=lambda: np.zeros(0, np.int32))
     tries_again: Campaign | None = None  # its trial runs again
 
@@ -69,6 +71,15 @@ class Controls:
         self._context, self._scheduler, self._intake = context, scheduler, intake
         self._catalog, self._deliveries, self._redos = context.catalog, deliveries, redos
 
+    def check(self, command: c.Command) -> tuple[int, list[c.Redo]]:
+        """Raise if it would be refused now. Return how many tasks it takes, and its redos."""
+        change = self._change(command, None)
+        if not (root := change.tries_again):
+            return change.tasks, []
+        amended = (it for it in change.records if isinstance(it, r.Amended) and it.command)
+        keeps = next((it.revision for it in amended if it.campaign == root.id), None)
+        return change.tasks, trials.reruns(self._catalog, self._redos, root, keeps or root.revision)
+
     def command(self, request: int, command: c.Command, tasks: Tasks | None) -> None:
         context = self._context
         change = self._change(command, tasks)
@@ -76,12 +87,13 @@ class Controls:
             require_at_most(command.at_most, change.tasks, "task")
         elif isinstance(command, c.Collect):
             require_at_most(command.at_most, change.tasks, "output")
-        outcome = self._outcome(change, command.dry_run)
-        if isinstance(command, c.ChangeCampaign | c.ChangeTasks) or (
-            isinstance(command, c.Amend) and (command.priority, command.command) != (None, None)
-        ):
-            outcome.message += _redos_under_way(self._catalog.campaign(command.campaign))
-        if isinstance(command, c.ChangeTasks) and command.verb == "retry" and not command.dry_run:
+        outcome = Outcome(changed=bool(change.records), message=change.what)
+        work = self._work_out(command, change, outcome)
+        if command.dry_run:
+            context.in_turns(self._answer_after(request, work, outcome))
+            return
+        deque(work, maxlen=0)  # its records go through the same tasks in this turn
+        if isinstance(command, c.ChangeTasks) and command.verb == "retry":
             campaign = self._catalog.campaign(command.campaign)
             if tasks is None and (refused := self._deliveries.retry(campaign)):
                 again = f"delivery of {count(refused, 'refused output')} is tried again"
@@ -95,20 +107,20 @@ class Controls:
                 outcome.changed = True
             self._retry(request, campaign, change, outcome)
             return
-        if not command.dry_run:
-            self._intake.signer.will_answer(outcome)
-            for record in change.records:
-                context.record(record)
-            if change.tries_again:
-                trials.run_again(context, self._scheduler, self._redos, change.tries_again)
+        self._intake.signer.will_answer(outcome)
+        for record in change.records:
+            context.record(record)
         match command:
-            case c.Approve(dry_run=False):
+            case c.Amend() if root := change.tries_again:
+                answer = partial(self._answer, request, outcome)
+                trials.run_again(context, self._scheduler, self._intake, self._redos, root, answer)
+            case c.Approve():
                 head = head_of(self._catalog.campaign(command.campaign))
                 if len(change.reopened):
                     self._retry(request, head, change, outcome)
                 else:
                     self._intake.answer_when_settled(request, head, outcome, head.name)
-            case c.ChangeCampaign(verb="resume", dry_run=False):
+            case c.ChangeCampaign(verb="resume"):
                 campaign = self._catalog.campaign(command.campaign)
                 self._intake.answer_when_settled(request, campaign, outcome)
             case _:
@@ -176,23 +188,49 @@ class Controls:
                 return self._change_node(command)
         raise TypeError(f"{type(command).__name__} has a call of its own")
 
-    def _outcome(self, change: _Change, dry_run: bool) -> Outcome:
-        if not change.records:
-            return Outcome(changed=False, message=f"nothing to change: {change.what}")
-        outcome = Outcome(changed=True, message=change.what, tasks=change.tasks)
-        if change.withdrawn is not None:
-            files = self._catalog.files
-            staged, ending = np.unique_counts(self._scheduler.staged(change.withdrawn))
-            freed = staged[files.claims[staged] == ending]
-            outcome.freed_files, outcome.freed_bytes = len(freed), int(files.size[freed].sum())
-            outcome.message += (
-                f"; this frees {size(outcome.freed_bytes)} in {count(len(freed), 'staged file')}"
-            )
-        outcome.removed_outputs, words = foresee(self._catalog, change.records)
-        outcome.message += words
-        if dry_run:
-            outcome.message = f"dry run: {outcome.message}"
-        return outcome
+    def _answer_after(self, request: int, work: Iterator[int], outcome: Outcome) -> Iterator[None]:
+        portions = self._context.settings.portions
+        pairs = (rows * portions.pairs / portions.files for rows in work)
+        yield from self._context.allowance.in_turns(pairs)
+        self._answer(request, outcome)
+
+    def _work_out(self, command: c.Command, change: _Change, outcome: Outcome) -> Iterator[int]:
+        """Complete the outcome, and yield the size of each part of that work before doing it."""
+        portion = self._context.settings.portions.files
+        if change.records:
+            outcome.tasks = change.tasks
+            outcome.message = "dry run: " * command.dry_run + outcome.message
+            if change.withdrawn is not None:
+                yield from self._count_freed(change.withdrawn, outcome, portion)
+            yield from foresee(self._catalog, change.records, outcome, portion)
+        else:
+            outcome.message = f"nothing to change: {outcome.message}"
+        if isinstance(command, c.ChangeCampaign | c.ChangeTasks) or (
+            isinstance(command, c.Amend) and (command.priority, command.command) != (None, None)
+        ):
+            outcome.message += _redos_under_way(self._catalog.campaign(command.campaign))
+
+    def _count_freed(
+        self, withdrawn: list[tuple[Campaign, Tasks | None]], outcome: Outcome, portion: int
+    ) -> Iterator[int]:
+        files, found = self._catalog.files, [(np.zeros(0, np.int32), np.zeros(0, np.intp))]
+        for campaign, chosen in (it for it in withdrawn if it[0].active):
+            listed = campaign.tasks
+            tasks = listed.count if chosen is None else len(chosen)
+            each = max(1, len(listed.inputs) // max(1, listed.count))
+            for start in range(0, tasks, most := max(1, portion // each)):
+                end = min(start + most, tasks)
+                yield (end - start) * each
+                rows = np.arange(start, end) if chosen is None else chosen[start:end]
+                inputs = campaign.claimed_inputs(rows)
+                found.append(np.unique_counts(self._scheduler.staged(inputs)))
+        inputs, claims = map(np.concatenate, zip(*found, strict=True))
+        staged, places = np.unique_inverse(inputs)
+        freed = staged[files.claims[staged] == np.bincount(places, claims)]
+        outcome.freed_files, outcome.freed_bytes = len(freed), int(files.size[freed].sum())
+        outcome.message += (
+            f"; this frees {size(outcome.freed_bytes)} in {count(len(freed), 'staged file')}"
+        )
 
     def _live(self, name: str) -> Campaign:
         campaign = self._catalog.campaign(name)
@@ -237,10 +275,12 @@ class Controls:
             records += [r.CampaignReleased(now, campaign.id)] if facts.on_hold else []
             return _Change(acceptance.resumed(campaign, changes=bool(records)), records)
         phase = Phase.SUSPENDED if verb == "suspend" else Phase.CANCELLED
+        # A step that has ended would run again after a redo of its parent.
+        may_return = verb == "cancel" and campaign.step and not campaign.is_sample
         claims_outputs = verb == "cancel" and campaign.step and campaign.follows().any()
-        if facts.phase != phase and campaign.ended and not claims_outputs:
+        if facts.phase != phase and campaign.ended and not (may_return or claims_outputs):
             return _Change(f"{name} has finished", [])
-        withdrawn = campaign.claimed_inputs() if campaign.active else np.zeros(0, np.int32)
+        withdrawn: list[tuple[Campaign, Tasks | None]] = [(campaign, None)]
         what = f"{name} is {phase.name.lower()}"
         records = trials.withhold_for_good(now, campaign) if verb == "cancel" else []
         what += ", and the outputs of its trial will not be delivered" * bool(records)
@@ -248,9 +288,9 @@ class Controls:
         if verb == "cancel" and campaign.step and (supplier := campaign.step.supplier):
             for member in (member for member in supplier.family if not member.ended):
                 records.append(r.PhaseChanged(now, member.id, phase, self._context.next_id))
-                withdrawn = np.r_[withdrawn, member.claimed_inputs() if member.active else []]
+                withdrawn.append((member, None))
                 what += f", and so is {member.name}"
-        return _Change(what, records, campaign.unfinished, withdrawn.astype(np.int32, copy=False))
+        return _Change(what, records, campaign.unfinished, withdrawn)
 
     def _change_tasks(self, campaign: Campaign, verb: str, named: Tasks | None) -> _Change:
         state, by_default, by_name = TASK_VERBS[verb]
@@ -285,8 +325,7 @@ class Controls:
         what = f"{count(len(tasks), 'task')} of {campaign.name} {are} {state.name.lower()}"
         if state == TaskState.OPEN:
             return _Change(f"{what} again", [record], len(tasks), reopened=tasks.astype(np.int32))
-        withdrawn = campaign.claimed_inputs(tasks if campaign.active else tasks[:0])
-        return _Change(what, [record], len(tasks), withdrawn)
+        return _Change(what, [record], len(tasks), [(campaign, tasks.astype(np.int32))])
 
     def _amend(self, amend: c.Amend) -> _Change:
         """A cancelled campaign still delivers what it committed, so its destination may change."""

@@ -1,4 +1,4 @@
-"""What a redo has selected, and which of those outputs it could never make again."""
+"""What a redo has selected, whose that is, and which outputs it could never make again."""
 
 from collections import defaultdict
 from collections.abc import Sequence
@@ -15,7 +15,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import any_in_runs
 from carousel.core.steps.cascade import spent
 from carousel.core.steps.shared_files import outdated
-from carousel.errors import Conflict
+from carousel.errors import Conflict, Forbidden
 from carousel.protocol.commands import Redo
 
 Tasks = NDArray[np.int32]
@@ -38,6 +38,41 @@ class Part:
         rows = tasks.astype(np.int32)
         keys, named = member.root.versions.keys(member, rows), np.ones(len(rows), np.bool_)
         return cls(member.id, rows, keys, bool(member.step), named)
+
+
+def merged(parts: Sequence[Part]) -> list[Part]:
+    """Return one part for each member that these have tasks of."""
+    members: defaultdict[int, list[Part]] = defaultdict(list)
+    for part in parts:
+        members[part.campaign].append(part)
+    found = []
+    for first, *others in members.values():
+        if others:
+            columns = zip(*((it.tasks, it.keys, it.named) for it in (first, *others)), strict=True)
+            tasks, keys, named = map(np.concatenate, columns)
+            once = np.unique(tasks, return_index=True)[1]
+            first = Part(first.campaign, tasks[once], keys[once], first.in_place, named[once])
+        found.append(first)
+    return found
+
+
+def require_own(catalog: Catalog, redo: Redo, parts: Sequence[Part]) -> None:
+    """Raise if the redo would make again the inputs of its campaign, and another owns those.
+
+    Whatever else it reaches was made from outputs of its own owner, and so cannot outlast them.
+    """
+    root = catalog.campaign(redo.campaign).root
+    owner, taken = catalog.owner_of(root), {catalog.campaigns[it.campaign].root for it in parts}
+    step = (root.supplies or root).step
+    while step:
+        if step.parent in taken and (other := catalog.owner_of(step.parent)) != owner:
+            raise Forbidden(
+                f"{step.parent.name} belongs to {other or 'the operators'}, not to "
+                f"{owner or 'the operators'}, and this would supersede outputs of it that are "
+                f"gone, to make them again for {root.name}: ask its owner for that redo, or an "
+                "operator for this"
+            )
+        step = step.parent.step
 
 
 @dataclass(slots=True)

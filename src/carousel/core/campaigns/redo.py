@@ -39,7 +39,7 @@ from carousel.core.catalog.records import Phase, TaskFlag, TaskState
 from carousel.core.catalog.steps import NONE
 from carousel.core.catalog.ties import head_of, raw_steps_from
 from carousel.core.context import Context, Scheduling
-from carousel.core.outputs.delivery.redirect import redo_warning
+from carousel.core.outputs.delivery.redirect import among_its_roots, redo_warning
 from carousel.core.steps import cascade, raw
 from carousel.core.steps.shared_files import only_gone, outdated
 from carousel.errors import BadInput, Conflict
@@ -355,8 +355,8 @@ class Redos:
         parent, model = self._parent(redo), self._models(redo, parts)[0]
         own = redo if parent.name == redo.campaign else replace(redo, command=None)
         group, there = self._catalog.group_of(parent), parent.destination
-        if there and parent.on_trial:  # its outputs will be the first, and lie among the others
-            there = replace(there, path=there.path.replace("{campaign}", parent.root.name))
+        if there and parent.on_trial:
+            there = among_its_roots(there, parent.root)
         return replace(
             model.spec,
             name=redo.name,
@@ -370,27 +370,22 @@ class Redos:
 
     def forecast(self, redo: Redo, parts: Sequence[Part]) -> Outcome:
         """For a dry run."""
-        files, campaigns = self._catalog.files, self._catalog.campaigns
-        wanted = np.zeros(len(files), np.bool_)
+        campaigns = self._catalog.campaigns
         outputs = tasks = 0
         delivered: Counter[Campaign] = Counter()
         named = self._catalog.campaign(redo.campaign)
         for part in parts:
             member = campaigns[part.campaign]
-            if not part.in_place:
-                wanted[member.tasks.inputs_of(part.tasks)] = True
             flags = member.flags[part.tasks] & np.uint8(TaskFlag.DELIVERED)
             delivered[member.root] += int(np.count_nonzero(flags))
             if member.root is not named.root:
                 continue
             outputs += int(np.count_nonzero(member.state[part.tasks] == TaskState.COMMITTED))
             tasks += len(part.tasks)
-        cartridges = np.flatnonzero(np.bincount(files.cartridge[wanted])).tolist()
         undone = f", take over {count(tasks - outputs, 'task')} of a cancelled redo"
         message = (
             f"{redo.name} would supersede {count(outputs, 'output')} of {redo.campaign}"
-            f"{undone * (tasks > outputs)}, and read {size(int(files.size[wanted].sum()))} in "
-            f"{count(int(wanted.sum()), 'file')} from {files.places_text(cartridges)}"
+            f"{undone * (tasks > outputs)}, and read {self._from_tape(parts)}"
         )
         message += self._elsewhere(named, parts)
         from_tape = not all(part.in_place for part in parts)
@@ -407,6 +402,25 @@ class Redos:
                 message += f". The superseded files of {other.name} stay at {there.url}"
         return Outcome(changed=True, message=message, tasks=tasks)
 
+    def in_brief(self, parts: Sequence[Part]) -> str:
+        """Say what the redos of an amendment would take, for its dry run."""
+        if not parts:
+            return ""
+        words = f". It would supersede {self._counted(parts)}"
+        is_in_place = all(part.in_place for part in parts)
+        return words if is_in_place else f"{words}, and read {self._from_tape(parts)}"
+
+    def _from_tape(self, parts: Sequence[Part]) -> str:
+        files, campaigns = self._catalog.files, self._catalog.campaigns
+        wanted = np.zeros(len(files), np.bool_)
+        for part in (part for part in parts if not part.in_place):
+            wanted[campaigns[part.campaign].tasks.inputs_of(part.tasks)] = True
+        cartridges = np.flatnonzero(np.bincount(files.cartridge[wanted])).tolist()
+        return (
+            f"{size(int(files.size[wanted].sum()))} in {count(int(wanted.sum()), 'file')} from "
+            f"{files.places_text(cartridges)}"
+        )
+
     def claims_withdrawn(self, redo: Redo, parts: Sequence[Part]) -> str:
         """Say which steps may lose their staged files, since shared ones are copied again."""
         redos = [redo, *(copying for copying, _ in self.recopying(parts))]
@@ -419,12 +433,14 @@ class Redos:
         )
 
     def _elsewhere(self, named: Campaign, parts: Sequence[Part]) -> str:
+        others = [it for it in parts if self._catalog.campaigns[it.campaign].root is not named.root]
+        return f". With them go {self._counted(others)}" * bool(others)
+
+    def _counted(self, parts: Sequence[Part]) -> str:
         counts: Counter[str] = Counter()
         for part in parts:
-            if (root := self._catalog.campaigns[part.campaign].root) is not named.root:
-                counts[root.name] += len(part.tasks)
-        others = " and ".join(f"{count(n, 'output')} of {name}" for name, n in counts.items())
-        return f". With them go {others}" * bool(counts)
+            counts[self._catalog.campaigns[part.campaign].root.name] += len(part.tasks)
+        return " and ".join(f"{count(n, 'output')} of {name}" for name, n in counts.items())
 
     def in_place(self, request: int, redo: Redo, parts: Sequence[Part]) -> None:
         """For a redo that has no task to read from tape."""

@@ -1,15 +1,19 @@
 """What `approve`, `amend` and `cancel` do to a production on trial: see catalog/trials.py."""
 
+from collections.abc import Callable
+from functools import partial
 from itertools import count
 
 import numpy as np
 from numpy.typing import NDArray
 
 from carousel.common import units
+from carousel.core.campaigns.intake import Intake
 from carousel.core.campaigns.redo import Redos
 from carousel.core.catalog import records as r
 from carousel.core.catalog import standing, trials
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.claims import left_undone
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
 from carousel.core.context import Context, Scheduling
@@ -54,20 +58,53 @@ def withhold_for_good(now: float, cancelled: Campaign) -> list[r.Record]:
     return [it for root in roots for it in change_destination(now, root, removal)[1]]
 
 
-def run_again(context: Context, scheduler: Scheduling, redos: Redos, root: Campaign) -> None:
-    """Redo what earlier revisions have made in the trial, and retry its tasks that have failed.
+def reruns(catalog: Catalog, redos: Redos, root: Campaign, keeps: int) -> list[Redo]:
+    """Return the redos by which the trial runs again with the revision that it `keeps`.
 
-    The redos only withdraw their revisions here. Any leader finishes them.
+    That of a withdrawn revision takes up the tasks that a cancelled one has left undone.
     """
     earlier = {n for it in root.family for n in it.revisions if n not in it.facts.withdrawn}
-    for revision in sorted(earlier - {root.revision}):
-        redo = Redo(campaign=root.name, name=_free_name(context, redos, root), revision=revision)
+    tried_keys = root.versions.keys(root, trials.tried_rows(root))
+    for member, _, _ in root.versions.locate(tried_keys[left_undone(root, tried_keys)]):
+        earlier.add(member.facts.declared.redone_revision or keeps)
+    taken = {it.name for it in redos.unfinished()} | {it.name for it in root.facts.redone_as}
+    names = (f"{root.name[:48]}{TRIAL_RERUN}{n}" for n in count(2))
+    free = (it for it in names if it not in taken and it not in catalog.campaign_ids)
+    return [
+        Redo(campaign=root.name, name=next(free), revision=n) for n in sorted(earlier - {keeps})
+    ]
+
+
+def run_again(
+    context: Context,
+    scheduler: Scheduling,
+    intake: Intake,
+    redos: Redos,
+    root: Campaign,
+    then: Callable[[], None],
+) -> None:
+    """Withdraw the earlier revisions in the amendment's own append, and retry the failed tasks.
+
+    The caller has reviewed the `reruns`, and finishes them. `then` waits for the retries' claims.
+    """
+    for redo in reruns(context.catalog, redos, root, root.revision):
         redos.withdraw(redo)
         if redo not in redos.unfinished():  # the revision has no output
             redos.spare(context.now, redo, 0)
-    for member in root.family:
-        if member.facts.phase != Phase.CANCELLED and len(failed := _failed_tasks(member)):
-            scheduler.retry(member, failed, lambda: None)
+    live = (it for it in root.family if it.facts.phase != Phase.CANCELLED)
+    waiting = {member: failed for member in live if len(failed := _failed_tasks(member))}
+
+    def bound(member: Campaign) -> None:
+        del waiting[member]
+        if not waiting:
+            then()
+
+    if not waiting:
+        then()
+    for member, failed in list(waiting.items()):
+        scheduler.retry(
+            member, failed, partial(intake.when_claims_bind, member, partial(bound, member))
+        )
 
 
 def in_words(root: Campaign, records: list[r.Record]) -> str:
@@ -82,9 +119,3 @@ def _failed_tasks(member: Campaign) -> NDArray[np.int32]:
     rows = np.sort(trials.tried_rows(member))
     has_failed = np.isin(member.state[rows], (TaskState.HELD, TaskState.DEFERRED))
     return np.asarray(rows[has_failed & ~member.follows(rows)], np.int32)
-
-
-def _free_name(context: Context, redos: Redos, root: Campaign) -> str:
-    taken = {it.name for it in redos.unfinished()} | {it.name for it in root.facts.redone_as}
-    names = (f"{root.name[:48]}{TRIAL_RERUN}{n}" for n in count(2))
-    return next(it for it in names if it not in taken and it not in context.catalog.campaign_ids)

@@ -97,12 +97,19 @@ def _ends_a_reduction(campaign: Campaign) -> bool:
     return bool((reading := campaign.spec.outputs_of) and reading.reduce and not reading.is_round)
 
 
+def without_output(root: Campaign) -> int:
+    """Count the trial's tasks that have no output, and that nobody has given up."""
+    keys = root.versions.keys(root, tried_rows(root))
+    lacking = keys[root.versions.states(keys) <= TaskState.ABANDONED]
+    return int(np.count_nonzero(~root.versions.given_up(lacking)))
+
+
 def shortcomings(head: Campaign) -> list[str]:
     """Say what speaks against approval, as far as the catalog can tell."""
     found = []
     for root in (it for it in production(head) if not it.is_sample):
         states = root.versions.states(root.versions.keys(root, tried_rows(root)))
-        if left := int(np.count_nonzero(states < TaskState.ABANDONED)):
+        if left := without_output(root):
             found.append(f"{root.name} has {count(left, 'task')} of the trial with no output")
         elif TaskState.COMMITTED not in states and not _ends_a_reduction(root):
             found.append(f"{root.name} has committed no task")

@@ -48,12 +48,13 @@ def is_intermediate(member: Campaign) -> bool:
     return member.root.spec.intermediate and member.spec.intermediate
 
 
-def on_the_nodes(member: Campaign) -> NDArray[np.bool_]:
-    """Which tasks have a valid output on the storage nodes."""
-    there = np.asarray((member.state == TaskState.COMMITTED) & (member.flags & DROPPED == 0))
+def on_the_nodes(member: Campaign, start: int = 0, end: int | None = None) -> NDArray[np.bool_]:
+    """Which tasks, of these rows, have a valid output on the storage nodes."""
+    valid = member.state[start:end] == TaskState.COMMITTED
+    there = np.asarray(valid & (member.flags[start:end] & DROPPED == 0))
     if member.facts.undropped:
         rows = np.flatnonzero(there)
-        there[rows] = ~member.only_sought(rows)
+        there[rows] = ~member.only_sought(start + rows)
     return there
 
 

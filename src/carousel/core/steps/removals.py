@@ -1,6 +1,6 @@
 """Which intermediate outputs a command would have removed at once, so that it can ask first."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -14,6 +14,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.steps import Ints
 from carousel.core.outputs.retention import has_lost_its_destination
 from carousel.core.steps.intermediates import DELIVERED, DROPPED, is_intermediate, on_the_nodes
+from carousel.protocol.commands import Outcome
 
 
 @dataclass(slots=True)
@@ -27,14 +28,21 @@ class _Supposed:
     abandoned: Ints | None = None  # of these rows, or else it is cancelled
 
 
-def foresee(catalog: Catalog, records: Sequence[r.Record]) -> tuple[int, str]:
-    """At most how many outputs these records would make go, and the words to add for that."""
+def foresee(
+    catalog: Catalog, records: Sequence[r.Record], outcome: Outcome, portion: int
+) -> Iterator[int]:
+    """Add to the outcome at most how many outputs these records would make go.
+
+    Yield the size of each part of the work, of about `portion` rows at most, before doing it.
+    """
     if not (supposed := _suppose(catalog, records)):
-        return 0, ""
+        return
     root, going, for_good = supposed.root, 0, 0
     for member in supposed.members:
-        delivered = member.flags[_going(supposed, member)] & DELIVERED > 0
-        going, for_good = going + len(delivered), for_good + int(np.count_nonzero(~delivered))
+        for start in range(0, tasks := member.tasks.count, portion):
+            yield (end := min(start + portion, tasks)) - start
+            delivered = member.flags[_going(supposed, member, start, end)] & DELIVERED > 0
+            going, for_good = going + len(delivered), for_good + int(np.count_nonzero(~delivered))
     words = ""
     if going:
         # Only the ledger knows which files the patterns leave out.
@@ -48,7 +56,8 @@ def foresee(catalog: Catalog, records: Sequence[r.Record]) -> tuple[int, str]:
     if supposed.onlookers and not supposed.step:
         names = ", ".join(catalog.campaigns[number].name for number in supposed.onlookers)
         words += f"; no output goes for having been read by another owner's step ({names})"
-    return going, words
+    outcome.removed_outputs = going
+    outcome.message += words
 
 
 def _suppose(catalog: Catalog, records: Sequence[r.Record]) -> _Supposed | None:
@@ -78,8 +87,8 @@ def _giving_up(campaign: Campaign, rows: Ints | None) -> _Supposed | None:
     return _Supposed(root, members, root.facts.onlookers, campaign, rows)
 
 
-def _going(supposed: _Supposed, member: Campaign) -> Ints:
-    root, rows = supposed.root, np.flatnonzero(on_the_nodes(member))
+def _going(supposed: _Supposed, member: Campaign, start: int, end: int) -> Ints:
+    root, rows = supposed.root, start + np.flatnonzero(on_the_nodes(member, start, end))
     flags, keys = member.flags[rows], root.versions.keys(member, rows)
     cancelled = supposed.step if supposed.abandoned is None else None
     going = np.zeros(len(rows), np.bool_)
@@ -98,5 +107,6 @@ def _going(supposed: _Supposed, member: Campaign) -> Ints:
             going &= ~claimed_by(reader, step, keys, patterns, abandoned)
     if supposed.step or is_intermediate(member):
         return np.asarray(rows[going])
-    superseded = (member.state == TaskState.SUPERSEDED) & (member.flags & DROPPED == 0)
-    return np.asarray(np.r_[rows[going], np.flatnonzero(superseded)])
+    superseded = member.state[start:end] == TaskState.SUPERSEDED
+    superseded &= member.flags[start:end] & DROPPED == 0
+    return np.asarray(np.r_[rows[going], start + np.flatnonzero(superseded)])

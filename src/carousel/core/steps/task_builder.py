@@ -32,6 +32,7 @@ from carousel.core.catalog.records import TaskState
 from carousel.core.catalog.steps import COMPLETE, CUT, NONE, UNTOLD, Column, Ints, ranges
 from carousel.core.catalog.succession import cut_short, dropped_out
 from carousel.core.catalog.task_datasets import TaskDatasets
+from carousel.core.catalog.trials import without_output
 from carousel.core.context import Context
 from carousel.core.plan.demand import distinct
 from carousel.core.steps import cascade
@@ -267,7 +268,7 @@ class StepTaskBuilder:
             self._finish(list(self._groups))
         elif self._groups:
             self._finish(self._complete(last))
-            if campaign.on_trial and self.may_cut and self._has_all_of_the_trial():
+            if campaign.on_trial and self.may_cut and self._has_all_of_the_trial(self._selection):
                 for span in list(self._groups):
                     self._close(span, CUT)
         if last and self._split:
@@ -276,13 +277,21 @@ class StepTaskBuilder:
         if self._full or (last and not self._groups):
             context.record(r.Growing(context.now, campaign.id, False))
 
-    def _has_all_of_the_trial(self) -> bool:
-        """Say whether no further output will come before approval, and each has been looked at."""
+    def _has_all_of_the_trial(self, cutter: Selection) -> bool:
+        """Say whether no further output will come before approval, and each has been looked at.
+
+        A failed task may be retried, so the rest of its group waits for it.
+        """
         makers = self._step.parent.family
         if any(it.facts.counts[TaskState.OPEN] or it.facts.half_redone for it in makers):
             return False
         is_idle = self.caught_up and not (self.indexing or (self._groups and self._dirty))
-        return is_idle and (not self._above or self._above._has_all_of_the_trial())
+        if not is_idle:
+            return False
+        is_held = any(it.facts.counts[TaskState.HELD] for it in makers if not it.ended)  # quick
+        if cutter.reading.group_by and (is_held or without_output(self._step.parent)):
+            return False
+        return not self._above or self._above._has_all_of_the_trial(cutter)
 
     def _take_in(self) -> None:
         arrived, self._arrived = np.fromiter(dict.fromkeys(self._arrived), np.int32), []

@@ -11,6 +11,7 @@ from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import COMMITTED
 from carousel.core.catalog.succession import forgotten_redo
+from carousel.core.catalog.trials import NO_ROW
 from carousel.core.outputs.delivery.listings import OF_THE_PLACE
 from carousel.core.outputs.delivery.owed import SETTLED, Mask, elsewhere, flagged, owed, to_collect
 from carousel.core.outputs.replicas.needs import Tasks
@@ -35,10 +36,19 @@ def destinations_after(
         raise BadInput(f"{campaign.name} has no destination: give its URL")
     if base and change.until == "on_tape" and change.routes is None:
         _refuse_written_routes(base)
-    return [
-        (member, replace(member.destination or base, **settings) if base and settings else None)
-        for member in campaign.with_its_redos
-    ]
+    after: list[tuple[Campaign, Destination | None]] = []
+    for member in campaign.with_its_redos:
+        new = replace(member.destination or base, **settings) if base and settings else None
+        is_of_a_trial = member is not member.root and member.facts.replacing_from == NO_ROW
+        if new and is_of_a_trial and (change.path or not member.destination):
+            new = among_its_roots(new, member.root)
+        after.append((member, new))
+    return after
+
+
+def among_its_roots(there: Destination, root: Campaign) -> Destination:
+    """The outputs of a redo in a trial are the first to be delivered, and lie among the others."""
+    return replace(there, path=there.path.replace("{campaign}", root.name))
 
 
 def _refuse_written_routes(destination: Destination) -> None:
