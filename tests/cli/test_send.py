@@ -46,6 +46,7 @@ def test_an_edit_reaches_tasks_only_as_a_new_revision_through_redo_step_and_fail
     cuts.write_text("99")
     assert (said(carousel, "cut"), said(carousel, "sum")) == (["50"] * 4, ["50" * 5])
     assert "amend cut --send" in carousel("submit", "cut.toml", status=2)
+    assert "would stay as it is" in carousel("amend", "cut", "--send", "lib/say", status=2)
     assert "runs revision 2" in carousel("amend", "cut", "--send", "cuts.txt")
     assert not carousel.json("amend", "cut", "--send", "cuts.txt")["changed"]
     cuts.unlink()

@@ -38,7 +38,7 @@ def delivery_queues_do_not_wait(patch):
 
 
 def amend_runs_no_trial(patch):
-    patch.setattr(trials, "run_again", lambda *_: None)
+    patch.setattr(trials, "reruns", lambda *_: [])
 
 
 @pytest.mark.parametrize(

@@ -187,6 +187,9 @@ class AsyncClient(Requests):
     async def command(self, command: AnyCommand) -> Outcome:
         """Pause, cancel, retry, limit and the rest: see `carousel.protocol.commands`."""
         if isinstance(command, Amend) and command.settings:
+            if command.settings.send:
+                known = (await self.detail(command.campaign)).spec.sent
+                await asyncio.to_thread(sending.refuse_second_copies, command.settings, known)
             settings = await sending.uploaded(command.settings, self._send_attachment)
             command = msgspec.structs.replace(command, settings=settings)
         return await self._explained(self._post("/v1/commands", Outcome, command))
