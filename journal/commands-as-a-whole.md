@@ -46,7 +46,7 @@ A redo now loses its command once that test is over, and the dry run takes the w
 - Some amendments in a trial are refused, and all wait for `redo_lock` and for their claims.
 - A redo by tasks in a production is selected twice, as one by revision always was.
 - An operator's redo across owners that loses its leader and its caller is not finished unasked. The alarm `redo_unfinished` says to give it again.
-- `cancel` of a finished step now has an effect, and the step then counts as cancelled.
+- `cancel` of a finished step now has an effect, and the step then counts as cancelled. Inputs that it had passed over for its `files` then count as missing.
 
 ## What is left
 
