@@ -150,7 +150,8 @@ def mapped(tmp_path):
         function = run_cells(f"{imports}f = lambda: mylib.analyse()\n{cells}")["f"]
         by_hand = repr(function())
         packed = mapping.pack(function, [home / name for name in FILES], ignored)
-        shutil.copytree(home, task.sent, dirs_exist_ok=True)
+        unsent = shutil.ignore_patterns("__pycache__")
+        shutil.copytree(home, task.sent, ignore=unsent, dirs_exist_ok=True)
         (task.sent / mapped_task.FUNCTION).write_bytes(packed)
         return by_hand
 

@@ -288,6 +288,7 @@ def test_a_dataset_that_a_redo_leaves_with_no_task_loses_its_files(carousel):
     submit(carousel, "kept", inputs, script="cat {inputs} > {output}/all")
     words = "register", "kept", "--rse", RSE, "--dataset", f"{SCOPE}:kept.{{dataset}}"
     assert "2 added" in carousel(*words)
+    carousel("amend", "kept", "--optional-files", "*.sel")
     carousel("amend", "cut", "--env", "CUT=run2")
     carousel("redo", "cut", "--revision", 1, "--name", "tighter", "--yes")
     carousel.client.wait(["cut", "kept"])

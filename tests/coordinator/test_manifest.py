@@ -24,7 +24,14 @@ def test_a_task_is_left_if_it_has_no_valid_output_or_that_is_lost():
     state, flags, holders = zip(*TASKS.values(), strict=True)
     columns = np.array(state, np.uint8), np.array(flags, np.uint8), np.array(holders, np.int16)
     names = np.array(list(TASKS))
-    books = Books(0, False, *columns, ["s1", None], np.isin(names, ["lost", "delivered"]))
+    books = Books(
+        0,
+        False,
+        *columns,
+        ["s1", None],
+        np.isin(names, ["lost", "delivered"]),
+        np.zeros(len(names), np.uint8),
+    )
     assert names[books.rows("left")].tolist() == ["open", "abandoned", "lost", "superseded"]
     assert names[books.rows("committed")].tolist() == [
         "degraded",
