@@ -32,3 +32,44 @@ It replaces `_count_reserves`, `_give_up_reserves`, `_starved`, `_unreserved`, t
 - **A production's window, counted from the room beyond the door,** cost it a 16th of the buffer for nothing, since the window already left a 17th free.
 - **An invariant that repairs itself proves nothing.** Lanes must be withdrawn when a node is lost, and that would hide any fault of the rule. So the withdrawal comes before a step's bookings, and the check after them.
   It at once found that a read under way for an abandoned task is room that is being freed, too.
+
+## A thousand sick sites
+
+`python -m tests.trials.lanes 0 1000` gives each site 2 to 6 owners, 3 to 10 waves of sick work, up to three failovers, and one to three healthy campaigns. Tasks have one input, several, a chain, or a common file. The cap is 30, 60 or 120 files.
+The run was made on the first version of the rule. The lanes were covered after every step of every site.
+
+| Outcome | Count | Why |
+| --- | --- | --- |
+| A healthy campaign ended | 1,819 | |
+| It came too late | 154, on 131 sites | It was never seen with a lane, and at the end its task did not fit in the room outside the lanes. Claimed files keep the rest, so the first promise forces the wait. The trial checks both, and none was traced by hand. 74 of those sites have a cap of 30 files, where the door is under two files |
+| It had a lane, and stopped | 8 sites | These are faults of the rule, and are not forced |
+
+| Seeds | Cause | State |
+| --- | --- | --- |
+| 799 | The guard refused a chain's first task, but the chain's last refusal was for another task. So the line did not give way | Fixed |
+| 107, 123 | Each new order of the line empties the chains' lanes, and lays them again, the oldest campaign first. With the door used up, a sick campaign's lane took that room | **Open** |
+| 109 | A new order raised a chain's width from 7 files to 20, which no longer fitted | **Open** |
+| 233, 999 | A chain lost its lane while it ran, with the door used up. Laying it first did not help. The cause was not traced further | **Open** |
+| 354, 969 | The guard refuses a request whose lane is free, and the line does not give way. Both sites have three nodes and at most three free files. The likely cause is that the guard's proof allows for gaps on the nodes, and a lane does not | **Open** |
+
+Laying the former holders' lanes first mends 107 and 123. It was tried in five forms. In each, `test_the_line_gives_way_to_an_order_that_a_new_leader_finds_too` left unlinked tasks waiting beside a paused sharer, so it was not taken.
+The next step is to find why a chain that keeps its lane fills that buffer with pins. The open seeds 107, 109, 233 and 354 are expected failures in `tests/trials/test_lanes.py`.
+
+## What it costs
+
+Each figure is one run in the simulator, with no violation by the referee where that ran. *Before* is the manual's figure, or a run of the last commit where it is marked.
+
+| Workload, seed | Figure | Before | With lanes |
+| --- | --- | --- | --- |
+| `helix`, 9601 | days; mounts | 67.40; 6,470 (run) | 67.39; 6,474 |
+| `urgent`, 8101 | days; end of `skim` | 68.2; 18.2 | 68.2; 18.1 |
+| `picks`, 41 | `reco`, days; waits in minutes | 5.17; 10.4, 24.3, 46.9 | 5.15; 10.4, 24.8, 47.9 |
+| `analysis`, 41 | the same | 6.63; 12.2, 21.4, 35.0 | 6.63; 12.2, 21.4, 35.0 |
+| `scattered`, 8101 | days | 77.4 | **79.2**, and 78.5 in an early version with a door of a 32nd |
+| `seismic`, 811 | days; mounts; the urgent campaign's end | 5.19; 1,687; 1.78 (run) | **5.81; 2,544**; its time is 1.7 hours |
+
+Helix uses at most 12% of its buffer, so the rule never binds there. Helix with 20 million files was not run again.
+
+The cost on `seismic` is all in the chains' lanes. Without them it takes 5.12 days and 1,671 mounts, and with a door of a 50th still 5.65 days.
+The likely cause is that a chain's early reads stay outside its lane until the order reaches them, so their room is kept twice. Counting each early file against the turns before it, as the guard does, should win that back.
+The chains' lanes stay, since without them a chain can trap itself beside idle files.

@@ -4,9 +4,20 @@ from collections import Counter
 
 import pytest
 
+from tests.support.expected_failures import known
 from tests.trials.lanes import ManyOwners
 
 
 @pytest.mark.parametrize("seeds", [range(6), range(6, 12), range(12, 18)], ids=str)
 def test_the_lanes_stay_covered_and_their_campaigns_end(seeds):
     assert sum((ManyOwners(seed).run() for seed in seeds), Counter())["ended"]
+
+
+def test_the_line_gives_way_to_a_chain_whose_lane_is_free():
+    assert ManyOwners(799).run() == {"ended": 2}
+
+
+@known("journal/lanes.md")
+@pytest.mark.parametrize("seed", [107, 109, 233, 354])
+def test_linked_tasks_keep_the_use_of_their_lane_once_the_door_is_used_up(seed):
+    ManyOwners(seed).run()

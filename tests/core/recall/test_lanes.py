@@ -12,8 +12,8 @@ CAP, OWNERS = 100, ("ann", "bob", "cy", "dan")
 POOLS = {"grid": (1, 4), "wide": (4, 32), "away": (1, 1)}
 
 
-def new_site(table=None, cap=CAP):
-    site = LanedSite(tidy(1_600, 100) if table is None else table, (cap,), 2, POOLS)
+def new_site(table=None, cap=CAP, drives=2):
+    site = LanedSite(tidy(1_600, 100) if table is None else table, (cap,), drives, POOLS)
     site.set_pool("away", up=False)
     for owner in (*OWNERS, "pat"):
         site.engine.context.record(GroupSet(site.now, f"{owner}s", 0))
@@ -89,32 +89,32 @@ def test_a_request_that_max_running_holds_back_stops_none_of_its_owners_others()
 
 def test_a_request_is_not_put_on_hold_for_the_held_tasks_of_another():
     site = new_site()
-    fails = {task: FOR_GOOD for task in range(30) if task % 10 not in (0, 4, 8)}
-    site.submit_as("ann", "bad", each(range(30)), 20, fails, retries=0, pools=["grid"])
+    fails = {task: FOR_GOOD for task in range(30) if task % 10 not in (0, 4, 8) or task == 28}
+    site.submit_as("ann", "bad", each(range(30)), 2, fails, retries=0, pools=["grid"])
     site.wait(3_000)
-    site.submit_as("ann", "one", each(range(500, 530)), 20, {1: FOR_GOOD}, retries=0)
+    site.submit_as("ann", "one", each(range(500, 530)), 2, {1: FOR_GOOD}, retries=0, pools=["grid"])
     site.until(lambda: site.fates["one", "committed"] == 29, 3_000)
 
 
 @pytest.mark.parametrize("fail_over", [False, True])
 @pytest.mark.parametrize("seed", range(3))
 def test_a_chain_does_not_read_itself_into_a_trap_beside_idle_files(seed, fail_over):
-    site, draw = new_site(inventory([file // 60 for file in range(240)]), 61), Random(seed)
-    site.submit("idle", each(range(180, 204)), 10**6, pools=["wide"])
+    site, draw = new_site(inventory([file // 60 for file in range(240)]), 61, 1), Random(seed)
+    site.submit("idle", each(range(180, 212)), 10**6, pools=["wide"])
     site.wait(1_000)
     site.tell("idle", "pause")
-    assert site.used_bytes == 24 * FILE_BYTES
+    assert site.used_bytes == 32 * FILE_BYTES
     tasks = [
         sorted(
             {first + min(59, n + k) for first in (0, 60, 120) for k in (0, draw.randrange(7), 7)}
         )
         for n in range(60)
     ]
-    site.submit("chain", tasks, pools=["grid"])
+    site.submit("chain", tasks, 200, pools=["grid"])
     for _ in range(5 * fail_over):
         site.wait(300)
         site.fail_over()
-    ends(site, "chain", 30_000)
+    ends(site, "chain", 60_000)
 
 
 def test_requests_do_not_feed_held_tasks_of_a_lender_until_the_buffer_is_full():

@@ -20,7 +20,7 @@ class Lane:
     size_bytes: int = 0
     used_bytes: int = 0  # may pass the size
     chain: Need | None = None  # the one campaign whose tasks may leave files here for later ones
-    is_barred: bool = False  # at the last try, with nothing open, it was not for want of room
+    is_barred: bool = False  # with nothing open, its last task waited for a sharer or a cartridge
     walked: int = 0  # the inputs of the chain's tasks before this place in its order are here
 
     @property

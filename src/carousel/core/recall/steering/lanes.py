@@ -87,7 +87,7 @@ class Lanes:
     def admits_first(self, need: Need, new: list[int], free_bytes: int) -> bool:
         """Likewise for the line's first task, whose proof counts on the whole buffer.
 
-        It may take the door, its own lane, and the lanes of those that wait for it. That passes
+        It may take the door, its own lane, and the lanes that are barred. That passes
         the rule by one task at most, since a campaign or party that keeps idle files may not.
         """
         if need.party.idle_bytes if need.is_request else need.queue.held_bytes:
@@ -99,8 +99,10 @@ class Lanes:
 
     def note_refusal(self, need: Need, new: list[int], cause: Cause) -> None:
         """The campaign has nothing open, and a task that lacks these files was refused."""
-        need.shares_next = cause is Cause.ROOM and self._stay_for_others(need, new)
-        self._book.of(need).is_barred = cause is not Cause.ROOM or need.shares_next
+        shares = self._stay_for_others(need, new)
+        need.shares_next = cause is Cause.ROOM and shares
+        need.is_out_of_turn |= cause is Cause.TURN
+        self._book.of(need).is_barred = shares or cause not in (Cause.ROOM, Cause.TURN)
 
     def covers(self, need: Need) -> bool:
         """Return whether the campaign has a lane that is large enough for all that it has left."""
@@ -118,7 +120,7 @@ class Lanes:
     def book(self, need: Need, task: int) -> None:
         """Call this as a task opens. A lane is filled first, so a busy one keeps no room idle."""
         lane = self._book.of(need)
-        lane.is_barred = need.shares_next = False
+        lane.is_barred = need.shares_next = need.is_out_of_turn = False
         if lane.used_bytes < max(lane.size_bytes, self._size_for(need)):
             new = self._books.unbooked(need.queue.campaign.inputs(task))
             if new and self.takes(need, task, new):
@@ -168,11 +170,12 @@ class Lanes:
     # Chains: campaigns whose tasks leave files on disk for later ones.
 
     def follow(self, chains: dict[int, Chain]) -> None:
-        """The line has a new order."""
-        self._chains = chains
-        for lane in [it for it in self._book.lanes.values() if it.chain]:
-            self._book.resize(lane, 0)
-            self._book.empty(lane)
+        """The line has a new order, in which its chains have other widths."""
+        changed, self._chains = self._chains.keys() | chains.keys(), chains
+        for lane in self._book.lanes.values():
+            if lane.chain and lane.chain.queue.id in changed:
+                self._book.resize(lane, 0)
+                self._book.empty(lane)
         self._has_wide, self._reviewed_at = True, -math.inf
 
     def _is_chain(self, need: Need) -> bool:

@@ -138,6 +138,7 @@ class Need:
     parent_bytes: float = 0  # a step's staged files that wait for its parent's tasks
     counted_bytes: float = 0  # of its commits, those that its account has been credited with
     shares_next: bool = False  # with nothing open, it lacked room for files that others would keep
+    is_out_of_turn: bool = False  # the guard has refused it since it last opened a task
     is_in_lane: bool = False  # the files that it had on disk have been offered to its lane
     sampled: tuple[int, float] = -1, 0  # the epoch and its unread bytes, at the last sample
     shared_part: float = 0  # of its unread bytes, what other campaigns read too

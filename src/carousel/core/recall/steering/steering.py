@@ -626,7 +626,7 @@ class Steering(Guarded):
         if now < self._first[1] + self.scale.hour_s:
             return
         idle = (it for it in self.books.linked if not (it.has_opened or it.queue.stalled))
-        refused = (it for it in idle if it is not head and it.refusal == (Cause.TURN, it))
+        refused = (it for it in idle if it is not head and it.is_out_of_turn)
         if able := {it for it in refused if room.lanes.would_cover(it, room.free_bytes)}:
             self._short_of_room = frozenset(it.queue.id for it in self.books.linked.keys() - able)
 
