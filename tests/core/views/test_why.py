@@ -16,7 +16,7 @@ BENCH = Path(__file__).parents[3] / "bench/why.py"
     "sites",
     [
         ("4104",) * 2,
-        pytest.param(("4105",) * 2, marks=known("journal/bugs/r19-why-misses.md")),
+        ("4105",) * 2,
         pytest.param(("5204",) * 2, marks=known("journal/bugs/r19-why-misses.md")),
     ],
     ids="-".join,

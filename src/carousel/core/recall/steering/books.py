@@ -533,7 +533,7 @@ class Books:
             else:
                 self.close(need, tasks)
                 unsure.append(need)
-        self.lanes.leave_all(files[~self._are_booked(files)])
+        self.lanes.leave_all(files[~self._are_booked(files) | (self._files.claims[files] == 0)])
         return unsure
 
     def _owe_again(self, need: Need, files: Ints, tasks: Ints) -> None:
