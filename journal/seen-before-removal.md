@@ -1,6 +1,6 @@
 # Nothing is removed for a delivery until its files are seen
 
-**For `collect`**, [a hold](collect-holds-successors.md) has replaced this look.
+**For `collect`**, [a hold](collect-holds-successors.md) has replaced this look. The look has since come to [compare bytes](bugs/delete-compares-only-sizes.md), and not sizes.
 
 ## The problem
 

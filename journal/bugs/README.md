@@ -115,6 +115,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [deep-folder-kills-worker](deep-folder-kills-worker.md) | A task that left folders 1,000 deep ended its whole worker |
 | [deep-redirect-kills-workers](deep-redirect-kills-workers.md) | A redirect to a name 1,500 folders deep ended each worker |
 | [degraded-is-zero-with-most-nodes-gone](degraded-is-zero-with-most-nodes-gone.md) | When most storage nodes fell silent together, no output counted as degraded for 15 s |
+| [delete-compares-only-sizes](delete-compares-only-sizes.md) | A delete or a late drop took the last sound copies of a file that had changed at its destination |
 | [delivered-counts-superseded](delivered-counts-superseded.md) | Superseded outputs counted as `delivered` |
 | [delivered-outputs-called-lost](delivered-outputs-called-lost.md) | Outputs in no manifest were called lost though they existed, or delivered though they did not. They are now looked for, and else `not_found` |
 | [denied-gateway-keeps-a-refused-file](denied-gateway-keeps-a-refused-file.md) | A refused file is never held if the gateway may not download. A file is [never convicted](../failing-files.md) now |

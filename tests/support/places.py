@@ -71,11 +71,12 @@ class Place:
             answer.absent.append(attempt)
 
     def shows(self, order: m.FindOutputs, delivery_item: m.DeliveryItem) -> bool:
-        """As a node does, it takes any output's file at the path for this one's."""
+        """As a node does, it goes by the content, which is the attempt."""
         tapes = {route.url: route.on_tape for route in order.routes} | {"": order.on_tape}
 
         def has(url: str, path: str) -> bool:
-            return _at(url, path) in self.files and (_at(url, path) in self.taped or not tapes[url])
+            is_sound = self.files.get(_at(url, path)) == delivery_item.key.attempt
+            return is_sound and (_at(url, path) in self.taped or not tapes[url])
 
         ways = product(replace(delivery_item, files=ONE_FILE).namings(), delivery_item.templates)
         urls = paths.shares(["out"], order.routes)

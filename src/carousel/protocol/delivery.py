@@ -7,7 +7,7 @@ import msgspec
 
 from carousel.protocol.base import Message, Row
 from carousel.protocol.storage import OutputKey
-from carousel.protocol.worker import OutputFile, Tree
+from carousel.protocol.worker import OutputFile, OutputPart, Tree
 
 MANIFESTS = ".carousel-manifests"  # the folder of all manifests at a destination
 MARKS = ".carousel-folder"  # the folder of the marks that tell one folder from another
@@ -17,6 +17,7 @@ REPLACES = (
 
 # `forgotten`: a restore has lost its commit. `collected` is the tombstone, and is final.
 Event = Literal["delivered", "superseded", "collected", "forgotten", "reinstated"]
+LOOKS_AT_ONCE = 16  # the files of a FindOutputs that a node reads side by side
 
 
 def replacing(mark: str) -> str:
@@ -232,7 +233,7 @@ class RemoveFiles(Message):
 
 
 class FindOutputs(Message):
-    """Look for the files of the first few of these outputs, each at its path and with its size."""
+    """Look for the files of the first few of these outputs, each at its path and with its bytes."""
 
     token: int
     url: str
@@ -242,6 +243,8 @@ class FindOutputs(Message):
     routes: list[Target] = []
     mounts: list[str] = []  # as in OpenDestination
     past_errors: bool = False  # a file that fails counts as missing, if its place is sound
+    # The nodes' copies of these files. They give the Adler-32s for a site that has one offline.
+    copies: list[OutputPart] = []
 
 
 class ReadBackOutputs(Message):

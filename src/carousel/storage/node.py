@@ -120,8 +120,8 @@ class StorageNode:
         self._saved_holds = SavedHolds(data / "holds")
         self.outputs = Outputs(data / "outputs", self._config.output_bytes, self._link.send)
         self._space = Space(self.buffer.folder, self.buffer, self.outputs, self._link.send)
-        self._exporter = Exporter(site, name, self.outputs, data)
         self._client = StorageClient(site, "node")
+        self._exporter = Exporter(site, name, self.outputs, self._client, data)
         self._large_copies = asyncio.Semaphore(LARGE_COPIES_AT_ONCE)
         self._searched = asyncio.Event()  # for files that have no row
         self._tasks: set[asyncio.Task[None]] = set()

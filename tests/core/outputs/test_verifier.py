@@ -437,6 +437,32 @@ def test_a_look_takes_many_orders_if_each_gets_only_to_its_first_output(monkeypa
     assert "task t3" in str(check_files(site))
 
 
+def test_a_delete_is_refused_if_a_file_has_other_bytes():
+    site = site_with_a_folder()
+    site.head("calib", destination=Destination(url=FOLDER))
+    site.settle()
+    site.places[FOLDER].files["calib/t3/out"] += 1
+    assert "task t3" in str(check_files(site))
+
+
+def test_a_look_at_tape_names_the_nodes_copies_and_waits_for_a_recall():
+    def carry_out(order):
+        answer = Moving.carry_out(site, order)
+        if isinstance(order, m.FindOutputs) and site.now < recalled_at:
+            answer.found[0], answer.recalling = False, [order.delivery_items[0].key.attempt]
+        return answer
+
+    site, url = Moving(), "davs://site/out"
+    site.head("calib", destination=Destination(url=url, path=OWN, until="on_tape"))
+    site.settle()
+    site.places[url].taped |= site.places[url].files.keys()
+    site.wait(2_000)
+    site.carry_out, recalled_at = carry_out, site.now + 1
+    assert isinstance(check_files(site), Outcome)
+    first, second = site.orders_of("FindOutputs")
+    assert [len(it.nodes) for it in first.copies] == [2] * 4 and len(second.delivery_items) == 1
+
+
 def test_files_on_tape_are_checked_again_when_their_campaign_becomes_intermediate():
     site = Moving()
     site.head("calib", destination=Destination(url="davs://se/out", path=OWN, until="on_tape"))

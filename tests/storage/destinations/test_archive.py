@@ -1,5 +1,6 @@
 """Deliveries that wait for tape, at a real XRootD server with a stand-in for `archiveinfo`."""
 
+import hashlib
 import json
 import zlib
 from unittest import mock
@@ -12,6 +13,7 @@ from carousel.client import Client
 from carousel.core.outputs.delivery import delivery_items
 from carousel.protocol import delivery as m
 from carousel.protocol.storage import CollectOutputs
+from carousel.protocol.worker import OutputPart
 from carousel.storage.destinations import archive
 from carousel.storage.destinations.dav import Dav
 from tests.support.clusters import Shell, write_files
@@ -389,8 +391,27 @@ def test_copies_stay_through_a_restart_until_the_site_has_them_on_tape(tmp_path,
     assert sorted(standing(grid.out).values()) == sorted(raw.values())
 
 
-async def test_a_look_goes_by_the_sites_word_for_a_file_that_is_offline(rig, url, evicted):
-    its = await evicted()
-    assert (await find(rig, url, its, on_tape=True)).found == [True]
+@pytest.mark.parametrize("recalled", [SMALL, SMALL[::-1]], ids=["sound", "damaged"])
+async def test_a_look_recalls_an_offline_file_that_has_no_checksum(
+    rig, grid, url, evicted, recalled
+):
+    its = await evicted(recalls=(recalls := []))
+    answer = await find(rig, url, its, on_tape=True)
+    assert (answer.found, answer.recalling, recalls) == ([False], [1], ["/out/1-id/a"])
+    (grid.out / "1-id/a").write_bytes(recalled)
+    evicted.said["a"] = BOTH
+    assert (await find(rig, url, its, on_tape=True)).found == [recalled == SMALL]
     evicted.said["a"] = {"locality": "LOST"}
     assert (await find(rig, url, its, on_tape=True)).found == [False]
+
+
+@pytest.mark.parametrize("there", [b"second", b"secone"], ids=["sound", "damaged"])
+async def test_a_look_goes_by_the_sites_checksum_of_an_offline_file(rig, grid, url, deliver, there):
+    said, files = grid.with_tape(recalls=(recalls := [])), {"a": SMALL, "b": b"second"}
+    await deliver(await delivery_item(rig, 1, files, OWN))
+    overwrite(grid.out / "1-id/b", there)
+    said["b"], its = {"locality": "TAPE"}, packed(1, {"b": b"second"}, OWN)
+    whole = hashlib.sha256(b"".join(files.values())).digest()
+    copy = OutputPart(0, 1, 1, len(SMALL), its.files[0].sha256, ["gone", "s2"], whole)
+    answer = await find(rig, url, its, on_tape=True, copies=[copy])
+    assert (answer.found, answer.outage, recalls) == ([there == b"second"], "", [])

@@ -80,6 +80,14 @@ async def test_the_reserve_is_written_through_no_link(rig, tmp_path, kind):
     assert theirs.read_bytes() == SMALL
 
 
+async def test_a_look_notices_one_changed_byte(rig, tmp_path):
+    its = [await delivery_item(rig, n, {"a": SMALL}, "{attempt}/{file}") for n in (1, 2)]
+    await deliver(rig, out := tmp_path / "out", *its)
+    (out / "1/a").unlink()
+    (out / "1/a").write_bytes(SMALL[:-1] + bytes([SMALL[-1] ^ 1]))
+    assert (await find(rig, out, *its)).found == [False, True]
+
+
 async def test_a_look_counts_only_whole_files(rig, tmp_path):
     its = [
         await delivery_item(rig, n, {"a": SMALL, "b": SMALL}, "{attempt}/{file}")

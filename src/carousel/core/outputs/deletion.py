@@ -53,7 +53,7 @@ def delivered_parts(catalog: Catalog, outputs: Sequence[Outputs]) -> Iterator[tu
 def check_files(
     context: Context, request: int, number: int, tasks: Tasks, tries: int = LOOKS
 ) -> None:
-    """Refuse a delete unless the files are seen of each of these outputs that it may take. By the
+    """Refuse a delete unless the files are sound of each of these outputs that it may take. By the
     end of all the looks, a step may have read any of them, or its nodes may have returned.
     """
     member = context.catalog.campaigns[number]
@@ -95,7 +95,8 @@ def _refusal(member: Campaign, unseen: Tasks, trouble: str) -> Conflict:
         )
     return Conflict(
         f"nothing is deleted, since the nodes may have the last copies of what {member.name} "
-        f"delivered ({cause}). If you have moved or removed those files, add --unchecked. {cure}"
+        f"delivered ({cause}). If you have moved or removed those files, add --unchecked. "
+        f"A changed file must be moved away first. {cure}"
     )
 
 

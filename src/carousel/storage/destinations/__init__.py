@@ -37,6 +37,7 @@ from carousel.storage.destinations.turns import Turns
 from carousel.storage.destinations.work import DELIVERY_ITEMS_AT_ONCE, Work
 from carousel.storage.output_index import Output
 from carousel.storage.outputs import Outputs
+from carousel.transfer.client import StorageClient
 
 log = logging.getLogger(__name__)
 
@@ -45,7 +46,10 @@ TIDY_EVERY_S = 10
 
 
 class Exporter:
-    def __init__(self, site: Site, node: str, outputs: Outputs, data: Path) -> None:
+    def __init__(
+        self, site: Site, node: str, outputs: Outputs, client: StorageClient, data: Path
+    ) -> None:
+        self._client = client
         self._own = [data.resolve(), *site.own_paths]
         self._archives = site.cluster.archives
         self._node, self._outputs, self._drafts = node, outputs, Drafts(data / "deliveries")
@@ -102,7 +106,7 @@ class Exporter:
             delivery.mounts = work.other_mounts()
             return delivery
         if isinstance(order, m.FindOutputs):
-            return await delivered.find(work, order)
+            return await delivered.find(work, order, self._client)
         if isinstance(order, m.ReadBackOutputs):
             return await delivered.read_back(work, order, self._outputs)
         if isinstance(order, m.RemoveFiles):

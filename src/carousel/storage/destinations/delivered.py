@@ -12,36 +12,63 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from itertools import compress, groupby, product, takewhile
 
-from msgspec.structs import replace
-
 from carousel.common import streams
-from carousel.errors import Corrupt
+from carousel.errors import CarouselError, Corrupt
 from carousel.protocol import delivery as m
 from carousel.protocol import paths
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.protocol.worker import Input, OutputFile, OutputPart
 from carousel.storage.destinations.archive import NotOnTapeYet
 from carousel.storage.destinations.job import Job
 from carousel.storage.destinations.manifests import READ_S
 from carousel.storage.destinations.work import Work
 from carousel.storage.outputs import Outputs
+from carousel.transfer.client import StorageClient
 from carousel.transfer.wire import SMALL_BYTES
 
 
-async def find(work: Work, order: m.FindOutputs) -> m.OrderDone:
-    """Tell which outputs are whole at their places."""
-    shows = partial(Job.shows, past_errors=order.past_errors)
+async def find(work: Work, order: m.FindOutputs, client: StorageClient) -> m.OrderDone:
+    """Tell which outputs have their committed bytes at their places: last copies go on this word.
+
+    Each file is read through. For one that is offline, the site's checksum spares a recall.
+    """
+    answer = m.OrderDone(order.token)
+    copies, past_errors = {(it.attempt, it.sha256): it for it in order.copies}, order.past_errors
+
+    async def has(route: str, path: str, file: OutputFile, attempt: int) -> bool:
+        if work.targets[route].on_tape and (copy := copies.get((attempt, file.sha256))):
+            theirs = await work.at(route, lambda it: it.offline_sum(path, file.size, past_errors))
+            ours = NO_CHECKSUM if theirs == NO_CHECKSUM else await _adler32(client, copy, file.size)
+            if ours != NO_CHECKSUM:
+                return ours == theirs
+        try:
+            return await work.at(route, lambda it: it.has(path, file, past_errors))
+        except NotOnTapeYet:
+            answer.recalling.append(attempt)
+            return False
 
     async def is_whole(delivery_item: m.DeliveryItem, template: str) -> bool:
-        for route, share in paths.shares(
-            [it.name for it in delivery_item.files], work.routes
-        ).items():
-            its = replace(delivery_item, files=[delivery_item.files[file] for file in share])
-            if not await work.at(route, partial(shows, delivery_item=its, template=template)):
-                return False
+        files, wanted = delivery_item.files, paths.paths_of(delivery_item, template)
+        for route, share in paths.shares([it.name for it in files], work.routes).items():
+            if not share:  # its place is opened, and so checked, all the same
+                await work.at(route, Job.check_wanted)
+            for n in share:
+                if not await has(route, wanted[n], files[n], delivery_item.key.attempt):
+                    return False
         return True
 
-    return m.OrderDone(
-        order.token, found=await _try_the_first(work, order.delivery_items, is_whole)
-    )
+    answer.found = await _try_the_first(work, order.delivery_items, is_whole)
+    return answer
+
+
+async def _adler32(client: StorageClient, copy: OutputPart, size: int) -> int:
+    """Give the checksum of a node's sound copy of a file, or NO_CHECKSUM if none has one."""
+    for node in copy.nodes:
+        with contextlib.suppress(CarouselError):
+            source, checksum = Input(-1, -1, node, size, part=copy), streams.Adler32()
+            await client.fetch_into(source, checksum.update)
+            return checksum.value
+    return NO_CHECKSUM
 
 
 async def read_back(work: Work, order: m.ReadBackOutputs, outputs: Outputs) -> m.OrderDone:

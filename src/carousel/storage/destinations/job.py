@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import hashlib
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
@@ -10,6 +11,8 @@ from carousel.common import streams
 from carousel.errors import CarouselError, Conflict, Unavailable
 from carousel.protocol import delivery as m
 from carousel.protocol import paths
+from carousel.protocol.base import NO_CHECKSUM
+from carousel.protocol.worker import OutputFile
 from carousel.storage.destinations.bucket import Bucket
 from carousel.storage.destinations.folder import Folder
 from carousel.storage.destinations.grid import GridFolder
@@ -107,11 +110,23 @@ class Job:
             self.prove()
         return None
 
-    def shows(self, delivery_item: m.DeliveryItem, template: str, past_errors: bool) -> bool:
-        """Tell whether each of the item's files is at its path under this template."""
-        files = zip(paths.paths_of(delivery_item, template), delivery_item.files, strict=True)
-        place = self._tape or self.place
-        return all(self._shows(place, path, file.size, past_errors) for path, file in files)
+    def offline_sum(self, path: str, size: int, past_errors: bool) -> int:
+        """Give the site's Adler-32 of a file that only a recall could read, or else NO_CHECKSUM."""
+        with contextlib.suppress(Conflict, *[OSError, PathClosed] * past_errors):
+            if tape := self._tape:
+                return tape.offline_sum(path, size)
+        return NO_CHECKSUM
+
+    def has(self, path: str, file: OutputFile, past_errors: bool) -> bool:
+        """Tell whether the path has this file's bytes now. Raise NotOnTapeYet during its recall."""
+        if not self._shows(self._tape or self.place, path, file.size, past_errors):
+            return False
+        if not file.size:
+            return True
+        if (tape := self._tape) and not all(tape.bring_online([path])):
+            return False
+        self.read_into(path, (digest := hashlib.sha256()).update, past_errors)
+        return digest.digest() == file.sha256
 
     def _shows(self, place: Place | TapeFolder, path: str, size: int, past_errors: bool) -> bool:
         self.check_wanted()

@@ -101,6 +101,11 @@ class TapeFolder:
         """Go by the site's word, since its server may hide a file that is offline."""
         return self._folder.locate([path])[0].is_safe(size)
 
+    def offline_sum(self, path: str, size: int) -> int:
+        """Give the site's Adler-32 of a file that is on tape alone, if it shows one."""
+        ((_, said, shown),) = self._look([path])
+        return shown.adler32 if shown and said.is_safe(size) and not said.on_disk else NO_CHECKSUM
+
     def bring_online(self, paths: list[str]) -> list[bool]:
         """Tell which of these files can be read. Raise NotOnTapeYet while any is being recalled."""
         said = self._folder.locate(paths)

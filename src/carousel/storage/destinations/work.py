@@ -15,7 +15,6 @@ T = TypeVar("T")
 _Routed = m.DeliverOutputs | m.RemoveFiles | m.FindOutputs | m.ReadBackOutputs
 
 DELIVERY_ITEMS_AT_ONCE = 4  # of one order
-LOOKS_AT_ONCE = 16  # likewise, where no bytes move
 
 
 class Work:
@@ -29,7 +28,8 @@ class Work:
         self.jobs: dict[str, Job] = {}  # by route
         self.replaced = ""  # the URL of a folder that was found to be
         self.bare = False
-        self.at_once = LOOKS_AT_ONCE if isinstance(order, m.FindOutputs) else DELIVERY_ITEMS_AT_ONCE
+        only_looks = isinstance(order, m.FindOutputs)
+        self.at_once = m.LOOKS_AT_ONCE if only_looks else DELIVERY_ITEMS_AT_ONCE
         self.threads = Threads(self.at_once, "export")
         self._opener = opener
 

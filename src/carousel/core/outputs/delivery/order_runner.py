@@ -57,12 +57,17 @@ class OrderRunner:
         return not (self._under_way or self._resting)
 
     def send(
-        self, make: Callable[[int], Order], then: Callable[[Any], None], stored_bytes: int = 0
+        self,
+        make: Callable[[int], Order],
+        then: Callable[[Any], None],
+        stored_bytes: int = 0,
+        read_bytes: int = 0,
     ) -> None:
         """`make` gets the order's token, and `then` its answer, unless it fails. An order that has
-        `stored_bytes` to store goes to a node with room, and gets time for them.
+        `stored_bytes` to store goes to a node with room, and gets time for them, as for
+        `read_bytes`.
         """
-        context, self._more_s = self._context, stored_bytes / SLOWEST_BYTES_PER_S
+        context, self._more_s = self._context, (stored_bytes + read_bytes) / SLOWEST_BYTES_PER_S
         nodes = [node for node in context.nodes if node.peer is not None]
         nodes = [node for node in nodes if node.up and node.presence.answers] or nodes
         nodes = [node for node in nodes if node.writable or not stored_bytes] or nodes

@@ -2,7 +2,7 @@
 
 That may be weeks after their delivery: once a step has read an output, by a delete, or when a
 `collect` ends its hold. The catalog cannot know what has become of the files since, so each such
-removal first has a node see them. See journal/seen-before-removal.md.
+removal first has a node check their bytes. See journal/seen-before-removal.md.
 """
 
 from collections import Counter, deque
@@ -22,8 +22,8 @@ from carousel.core.outputs.delivery.manifest_writer import ManifestWriter
 from carousel.core.outputs.delivery.order_runner import Listeners, OrderRunner
 from carousel.core.outputs.replicas.needs import Tasks
 from carousel.protocol.commands import Destination
-from carousel.protocol.delivery import DeliveryItem, FindOutputs, OrderDone, Target
-from carousel.protocol.worker import Tree
+from carousel.protocol.delivery import LOOKS_AT_ONCE, DeliveryItem, FindOutputs, OrderDone, Target
+from carousel.protocol.worker import OutputPart, Tree
 
 LOOK_OUTPUTS = 2_000  # ask for no more in one look
 ORDER_OUTPUTS, ORDER_FILES = 500, 2_000  # the most in one order
@@ -59,8 +59,9 @@ class DeliveryVerifier:
         self._untried: list[int] = []  # of those, at the place that it has come to; ascending
         self._shown = Counter[int]()  # by task: how many of its first files were seen there
         self._put_off: list[int] = []  # the tasks for which the round has had no time
+        self._recalling: list[int] = []  # those whose files the site has yet to bring to its disk
         self._began_at = context.now
-        self._reading = False  # the ledger, or resting since that failed
+        self._reading = False  # the ledger, or resting since that failed, or for a recall
         self._trouble = self._last_trouble = ""  # of this round, and of the one before
 
     @property
@@ -115,20 +116,26 @@ class DeliveryVerifier:
             return
         looks, self._round, unseen = self._round, [], np.array(list(self._unseen))
         self._last_trouble = self._trouble * bool(self._unseen)
+        if self._recalling:
+            self._put_off, self._recalling = self._put_off + self._recalling, []
+            self._rest()
         for tasks, then, _ in looks:
             seen = ~np.isin(tasks, unseen)
             then(Sighting(seen, "" if seen.all() else self._trouble, np.isin(tasks, self._put_off)))
 
     def _read(self, commits: list[Commit] | str) -> None:
-        context = self._context
         if isinstance(commits, str):
             self._trouble, self._untried = commits, []
-            context.timers.set(context.now + context.durations.delivery_outage.last_s, self._rested)
+            self._rest()
             self._mark_dirty()
             return
         self._rested()
         if self._round:
             self._order(commits)
+
+    def _rest(self) -> None:
+        context, self._reading = self._context, True
+        context.timers.set(context.now + context.durations.delivery_outage.last_s, self._rested)
 
     def _rested(self) -> None:
         self._reading = False
@@ -138,10 +145,24 @@ class DeliveryVerifier:
         catalog, there = self._context.catalog, self._places[-1]
         sought = delivery_items.as_delivered(catalog, self._campaign, commits, there.path)
         files = list(islice(self._file_by_file(sought), ORDER_FILES))
+        copies = list(self._copies(commits, files)) if there.tape_urls else []
+        sizes = sorted(file.size for it in files for file in it.files)
         self.runner.send(
-            lambda token: FindOutputs(token, there.url, self._mark, files, *self._how),
+            lambda token: FindOutputs(token, there.url, self._mark, files, *self._how, copies),
             partial(self._answered, commits, [it.key.task for it in files]),
+            read_bytes=sum(sizes[-LOOKS_AT_ONCE:]),
         )
+
+    def _copies(self, commits: list[Commit], files: list[DeliveryItem]) -> Iterator[OutputPart]:
+        """Say where the nodes have these files."""
+        wanted = {(it.key.attempt, file.sha256) for it in files for file in it.files}
+        for commit in commits:
+            nodes = delivery_items.holders(self._context.catalog, self._campaign, commit.task)
+            key, offset = (commit.campaign, commit.task, commit.attempt), 0
+            for file in commit.files:
+                if (commit.attempt, file.sha256) in wanted:
+                    yield OutputPart(*key, offset, file.sha256, nodes, commit.sha256)
+                offset += file.size
 
     @property
     def _mark(self) -> str:
@@ -167,6 +188,7 @@ class DeliveryVerifier:
         whole = {it.task for it in commits if self._shown[it.task] == (len(it.files) or 1)}
         tried = whole.union(compress(tasks, (not found for found in answer.found)))
         self._unseen -= whole
+        self._recalling += [it.task for it in commits if it.attempt in answer.recalling]
         self._untried = sorted(set(self._untried) - tried)
         late = self._context.now > self._began_at + ROUND_S
         if late and tried and not any(look.anywhere for look in self._round):
