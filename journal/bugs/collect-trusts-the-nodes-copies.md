@@ -11,7 +11,7 @@ If it was missing, it is delivered, and the `collect` goes on. If it is damaged,
 
 **Cost.** `collect` reads each successor from the destination also without `drop`. At a tape site that is a recall.
 
-**Still open.** `outputs --delete` compares only sizes, so without a `collect` it takes the last sound copies of a file that has rotted at the destination.
+`outputs --delete` [had the same fault](delete-compares-only-sizes.md).
 
 **Tests.** `tests/core/outputs/test_holds.py`, `a_file_stays_if_its_successors_is_damaged_though_the_nodes_have_that`, and `tests/storage/destinations/test_read_back.py`.
 `each_successor_is_read_once` replaces a test that required that the destination not be read.

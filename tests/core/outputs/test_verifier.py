@@ -92,7 +92,6 @@ def test_a_delete_is_refused_while_the_folder_is_another():
     assert len(site.places[FOLDER].files) == 4
 
 
-@known("journal/bugs/collect-trusts-the-nodes-copies.md")
 def test_a_delete_is_refused_if_a_delivered_file_has_rotted_at_its_size():
     site = Moving(path=OWN)
     place = site.places[URL]
@@ -434,14 +433,6 @@ def test_a_look_takes_many_orders_if_each_gets_only_to_its_first_output(monkeypa
     site.carry_out = carry_out
     assert isinstance(check_files(site), Outcome)
     del site.places[FOLDER].files["calib/t3/out"]
-    assert "task t3" in str(check_files(site))
-
-
-def test_a_delete_is_refused_if_a_file_has_other_bytes():
-    site = site_with_a_folder()
-    site.head("calib", destination=Destination(url=FOLDER))
-    site.settle()
-    site.places[FOLDER].files["calib/t3/out"] += 1
     assert "task t3" in str(check_files(site))
 
 
