@@ -50,6 +50,8 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
             added, moved, corrected = [await _publish(leading, path) for path in paths]
         if added:
             await waits.in_thread(partial(leading.catalog.files.prepare, added[1]))
+        if corrected:
+            await _requeue_large_readers(leading, corrected[1])
         if signature := SIGNATURE.get():
             signature.will_answer(found)
         changes = added, moved, corrected, scanned
@@ -57,6 +59,18 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
     if request.verb == "retire" and not outcome.changed:
         outcome.message = "nothing to change: these files are retired already"
     return await _with_news(leading, replace(found, **asdict(outcome)))
+
+
+async def _requeue_large_readers(leading: LeaderContext, corrected: FileBatch) -> None:
+    """Each gets a turn of its own, with commits in between. If the correction is never recorded,
+    they are let in again all the same.
+    """
+    leader, corrections = leading.leader, leading.engine.corrections
+    if large := corrections.to_requeue(corrected):
+        await leader.confirm()
+    for campaign in large:
+        leader.feed(lambda _, it: corrections.requeue(it), campaign)
+        await leader.confirm()
 
 
 async def _with_news(leading: LeaderContext, outcome: InventoryOutcome) -> InventoryOutcome:

@@ -173,7 +173,7 @@ class Engine(Generic[S]):
         with self._answering(now, request):
             outcome = Outcome(changed=any(counts), message="")
             if corrected:
-                outcome = self.corrections.review(corrected[1])  # a refusal must change nothing
+                self.corrections.require_room(corrected[1])  # a refusal must change nothing
             for kind, change in ((r.FilesAdded, added), (r.FilesMoved, moved)):
                 if change:
                     context.catalog.attach(*change)
@@ -181,7 +181,7 @@ class Engine(Generic[S]):
             if scanned and self.outdated.note_scan(*scanned):
                 outcome.changed = True
             if corrected:
-                self.corrections.apply(*corrected, answer)
+                outcome = self.corrections.apply(*corrected, answer)
             else:
                 answer(outcome)
             self.signer.will_answer(worded(outcome))

@@ -192,11 +192,16 @@ def test_the_manifests_no_longer_list_a_delivered_output_that_has_become_outdate
     assert not site.places[SUMS.url].standing()
 
 
-@known("journal/bugs/correcting-a-shared-file-stops-commits.md")
-def test_a_correction_takes_the_claims_of_many_tasks_in_portions():
+@pytest.mark.parametrize("failover", [False, True])
+def test_a_correction_of_a_file_that_many_tasks_share_queues_their_campaign_again(failover):
     site = Works(41, portions=Portions(files=4, pairs=4))
     site.head("reco", [[task, 40] for task in range(40)])
+    reco = site.catalog.campaign("reco")
+    while not (before := reco.facts.counts[r.TaskState.COMMITTED]):
+        site.wait(1)
     Production.correct(site, 40)
-    records = (it for batch in site.batches for it in batch if isinstance(it, r.TasksChanged))
-    need(sizes := [len(r.unpack(it.tasks)) for it in records])
-    assert max(sizes) < 40
+    if failover:
+        site.restart()
+    site.settle()
+    assert not any(isinstance(it, r.TasksChanged) for batch in site.batches for it in batch)
+    assert (site.status("reco").committed, site.status("reco").outdated) == (40, before)

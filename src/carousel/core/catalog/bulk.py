@@ -1,6 +1,7 @@
 """Inventories and task lists as columns. Building these is slow and pure: do it off the loop."""
 
 import contextlib
+from collections.abc import Iterator
 from functools import cached_property
 from typing import Any
 
@@ -291,22 +292,36 @@ class TaskBatch:
         return np.array([it.reduceat(self.inputs, starts) for it in (np.minimum, np.maximum)])
 
     def reading(self, files: NDArray[Any]) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
-        """Return a task and its file, for each input that is among these rising files. A long list
-        is searched only where they may be.
+        """Return a task and its file, for each input that is among these rising files."""
+        none = np.zeros(0, np.int32)
+        tasks, read = zip((none, none), *self.reading_in_parts(files), strict=True)
+        return np.concatenate(tasks), np.concatenate(read)
+
+    def reading_in_parts(
+        self, files: NDArray[Any]
+    ) -> Iterator[tuple[NDArray[np.int32], NDArray[np.int32]]]:
+        """Yield the same in parts that fit a processor's cache, and none that is empty. A long list
+        is searched only where the files may be.
         """
         starts = [0]
         if len(self.inputs) > SEARCHED_INPUTS:
             least, most = self.bounds
             parts = np.flatnonzero(files.searchsorted(least) < files.searchsorted(most, "right"))
             starts = (parts * SEARCHED_INPUTS).tolist()
-        found = (
-            at + np.flatnonzero(among(self.inputs[at : at + SEARCHED_INPUTS], files))
-            for at in starts
-        )
-        tasks = rows = np.concatenate([np.zeros(0, np.intp), *found])
-        if len(rows) and not self.single:
-            tasks = np.searchsorted(self.offsets, rows, "right") - 1
-        return tasks.astype(np.int32), self.inputs[rows]
+        for at in starts:
+            inputs = self.inputs[at : at + SEARCHED_INPUTS]
+            if len(rows := np.flatnonzero(among(inputs, files))):
+                yield self._tasks_of(at + rows), inputs[rows]
+
+    def _tasks_of(self, rows: NDArray[Any]) -> NDArray[np.int32]:
+        """The task of each of these rising entries of `inputs`, which lie close together."""
+        if self.single:
+            return rows.astype(np.int32)
+        first, end = self.offsets.searchsorted(rows[[0, -1]], "right") - (1, 0)
+        counts = np.diff(offsets := self.offsets[first : end + 1])
+        if counts.min() == counts.max():  # as they mostly are, and a search is ten times slower
+            return np.asarray(first + (rows - offsets[0]) // counts[0], np.int32)
+        return np.asarray(first - 1 + offsets.searchsorted(rows, "right"), np.int32)
 
     def tasks_at(self, chosen: NDArray[np.bool_]) -> NDArray[np.int32]:
         """The task of each chosen entry of `inputs`."""
