@@ -50,7 +50,9 @@ def among(ids: NDArray[Any], rising: NDArray[Any]) -> NDArray[np.bool_]:
         rising = rising[rising.searchsorted(ids.min()) : rising.searchsorted(ids.max(), "right")]
     if len(rising) > len(ids):
         return np.asarray(rising.take(rising.searchsorted(ids), mode="clip") == ids)
-    if len(ids) < SIFTED_IDS or len(rising) < SIFTED_IDS // 256:
+    if len(rising) < SIFTED_IDS // 256:  # this kind then compares with each, and makes no table
+        return np.isin(ids, rising, kind="sort")
+    if len(ids) < SIFTED_IDS:
         return np.isin(ids, rising)
     sieve = np.zeros(LARGE_ROWS, np.bool_)  # by their low bits, which is quicker than a search
     sieve[rising & LARGE_ROWS - 1] = True
