@@ -15,7 +15,7 @@ Model testers followed the manual word for word. They lost 6 of 6 kept outputs i
 | a hold for each campaign, ended by `resume` when nothing else stops it | The testers' scripts would run unchanged, and so would programs. But the usual way to mend a release is `pause`, `amend`, `resume`. If a restore falls between the last two, that `resume` runs the bad release |
 | **a hold for each campaign, ended only by `accept`** | Chosen |
 
-`Campaign.held_by_restore` is the one fact. `may_run`, `unvouched` and `may_go_unasked` read it, so it stops attempts, deliveries, `collect` and standing removals. It passes down to steps, also to those that are submitted later.
+`Campaign.held_by` is the one fact. `may_run`, `unvouched` and `may_go_unasked` read it, so it stops attempts, deliveries, `collect` and standing removals. It passes down to steps, also to those that are submitted later.
 `accept` covers all of a production that has one owner. Without that, a reduction's rounds would each need a word. It says what will run, be delivered and be removed, and asks.
 
 Only campaigns that could do something unasked are held. Or else a restore would raise an alarm for each of 100,000 ended requests. A `get` is not held: it has no command and no output.

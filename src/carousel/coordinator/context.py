@@ -17,9 +17,11 @@ from carousel.coordinator.leader import Leader
 from carousel.coordinator.offload import THREAD_LIMIT_ROWS, Offload
 from carousel.coordinator.residents import Residents
 from carousel.coordinator.uploads import Uploads
+from carousel.core.catalog import set_aside
 from carousel.core.catalog.bulk import EnclosedTasks, TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.standing import under_review
+from carousel.errors import Conflict
 from carousel.inputs.archive import Archive, Overrun, Version
 
 MAX_ENCLOSED_TASKS_BYTES = 2**14  # some 4,000 inputs
@@ -116,6 +118,8 @@ class LeaderContext:
     async def reviewed(self, *campaigns: Campaign) -> None:
         """Return once it is known which of their outputs stand. That holds until an `await`."""
         while any(under_review(self.catalog, it) for it in campaigns):
+            for root in filter(None, (it.set_aside_by for it in campaigns)):
+                raise Conflict(f"it is not known which outputs stand: {set_aside.alarm(root).text}")
             await self.leader.confirm()  # which takes a turn of the core, and ends with the term
 
     async def task_ids(self, campaign: Campaign, names: list[str]) -> NDArray[np.int32]:

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple, TypeVar
 
 from carousel.coordinator import subjects, troubles
-from carousel.core.catalog import account
+from carousel.core.catalog import account, set_aside
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.cold_store import ColdStoreDamaged
 from carousel.core.catalog.records import TaskState
@@ -64,6 +64,9 @@ class FailingRows:
     def alarms(self) -> Iterator[Alarm]:
         for root, failure in self._failed.items():
             yield Alarm("leader_work_failing", f"the status of {root.name}", failure.message)
+            yield from (
+                set_aside.alarm(it) for it in with_all_made_from(root) if it.facts.set_aside
+            )
 
     def _stand_in(self, number: int, message: str) -> CampaignStatus:
         """It has only stored figures. It never says that the campaign has ended: `wait` waits."""
@@ -73,7 +76,7 @@ class FailingRows:
         return CampaignStatus(
             **figures,  # type: ignore[arg-type]
             name=campaign.name,
-            state=state_by_phase(campaign),
+            state="held" if campaign.set_aside_by else state_by_phase(campaign),
             why=Why(limit="none", message=message),
             owner=self._catalog.owner_of(campaign),
             priority=facts.priority,

@@ -81,7 +81,8 @@ def _open_campaigns(leading: LeaderContext) -> list[Campaign]:
     for number in [number for number in looks if not is_open(catalog.campaigns[number])]:
         leading.engine.context.clear_alarm("files_not_taken_in", catalog.campaigns[number].name)
         del looks[number]
-    return [it for it in catalog.unfinished.values() if it.facts.growing and is_open(it)]
+    growing = (it for it in catalog.unfinished.values() if it.facts.growing)
+    return [it for it in growing if is_open(it) and not it.set_aside_by]
 
 
 async def close(leading: LeaderContext, command: ChangeCampaign) -> Outcome:

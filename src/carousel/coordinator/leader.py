@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import time
 from collections import defaultdict, deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextvars import ContextVar
 from functools import partial
@@ -12,7 +12,7 @@ from typing import Any, TypeVar, TypeVarTuple
 
 from carousel.config import Site
 from carousel.consensus.interface import Lost, Term
-from carousel.coordinator import batches, fields, lookups, troubles
+from carousel.coordinator import batches, fields, lookups, subjects, troubles
 from carousel.coordinator.batches import Batch, Segment
 from carousel.coordinator.checkpoints import Checkpoints
 from carousel.coordinator.ledger import campaigns_in
@@ -22,13 +22,15 @@ from carousel.coordinator.replica import Replica
 from carousel.coordinator.survey import Survey
 from carousel.core.campaigns.signer import Signature
 from carousel.core.catalog import records as r
+from carousel.core.catalog.cold_store import ColdStoreDamaged
 from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.ties import head_of
 from carousel.core.durations import Durations
 from carousel.core.engine import Engine
 from carousel.core.interface import Commit, Job, Lookup, News, Peer, Ready, Settings
 from carousel.core.outbox import Outbox
 from carousel.core.scheduler import Scheduler
-from carousel.errors import CarouselError, Unavailable
+from carousel.errors import CarouselError, Internal, Unavailable
 from carousel.net.parts import in_parts
 from carousel.net.relaying_hub import RelayingHub
 from carousel.protocol.base import Message
@@ -67,8 +69,15 @@ LATE_APPEND_WAIT_S = 1  # at most, before an answer is worked out
 
 class Leader:
     def __init__(
-        self, site: Site, replica: Replica, term: Term, offload: Offload, earlier_workers: int
+        self,
+        site: Site,
+        replica: Replica,
+        term: Term,
+        offload: Offload,
+        earlier_workers: int,
+        first: Sequence[r.Record] = (),
     ) -> None:
+        """The `first` records are applied before the core sees the catalog."""
         cluster, timers = site.cluster, site.cluster.timers
         settings = Settings(
             cap_bytes=cluster.cap_bytes,
@@ -84,7 +93,11 @@ class Leader:
         self._loop = asyncio.get_running_loop()
         self.replica, self.catalog, self.term = replica, replica.catalog, term
         self.ended: asyncio.Future[None] = self._loop.create_future()
+        self.failed_request: Signature | None = None  # if a person's has ended the term
+        for record in first:
+            self.catalog.apply(record)
         self.engine = Engine(replica.catalog, settings, term.epoch, self.now(), Scheduler)
+        self.engine.context.ready.records[:0] = first
         self.survey = Survey(self.engine)
         self.hub = RelayingHub(site, term.epoch, self._note, self._note, self._hear)
         self._inbox: deque[Callable[[], None]] = deque()  # each adds to `_news`
@@ -104,6 +117,7 @@ class Leader:
         self._jobs: set[asyncio.Future[Any]] = set()
         self._batch = Batch()  # the next to be appended
         self._batch_campaigns: set[int] = set()  # for the ledger
+        self._logged_campaigns = len(self.catalog.campaigns)  # so many have gone to the log
         self._append_due = asyncio.Event()
         self._log_idle = True
         self._append_end: asyncio.Future[None] | None = None  # if anybody waits for it
@@ -166,8 +180,12 @@ class Leader:
         self._replies[request] = reply
 
         def signed(now: float) -> None:
-            with self.engine.signer.signing(SIGNATURE.get()):
-                call(now, request, *arguments)
+            try:
+                with self.engine.signer.signing(SIGNATURE.get()):
+                    call(now, request, *arguments)
+            except Exception:
+                self.failed_request = SIGNATURE.get()
+                raise
 
         self.feed(signed)
         if self.engine.context.ready.records:  # the next append steps the core, ahead of its pace
@@ -197,9 +215,27 @@ class Leader:
     async def _unless_ended(self, future: asyncio.Future[T]) -> T:
         either: list[asyncio.Future[Any]] = [future, self.ended]
         await asyncio.wait(either, return_when=asyncio.FIRST_COMPLETED)
-        if not future.done():
-            raise Unavailable("the leader changed before it could answer; it is safe to ask again")
-        return future.result()
+        if future.done():
+            return future.result()
+        bug, signature = not self.ended.cancelled() and self.ended.exception(), SIGNATURE.get()
+        if isinstance(bug, Exception) and signature and self._has_caused(signature, bug):
+            raise Internal(  # which is final: to send it again would end the next term too
+                f"the leader failed over this request, and has dropped the change that it was "
+                f"making: {type(bug).__name__}: {bug}. Its log has more"
+            )
+        raise Unavailable("the leader changed before it could answer; it is safe to ask again")
+
+    def _has_caused(self, signature: Signature, bug: Exception) -> bool:
+        """A campaign that has yet to reach the log cannot be set aside, so its submission fails."""
+        if signature is self.failed_request:
+            return not isinstance(bug, ColdStoreDamaged)
+        root, number = (
+            subjects.of_error(self.catalog, bug),
+            self.catalog.campaign_ids.get(signature.campaign or ""),
+        )
+        if root and number is not None and min(root.id, number) >= self._logged_campaigns:
+            return head_of(root) is head_of(self.catalog.campaigns[number])
+        return False
 
     async def _seal(self, segment: Segment) -> None:
         self._batch.sealed.append(segment)
@@ -363,6 +399,7 @@ class Leader:
             self._outbox.appending()
             batch, campaigns, began = self._batch, self._batch_campaigns, self.now()
             self._batch, self._batch_campaigns = Batch(), set()
+            self._logged_campaigns = len(self.catalog.campaigns)
             data = batches.encode(batch)
             entries = batches.to_entries(batch, data, replica.sequence)
             sequence = entries[-1].sequence

@@ -31,14 +31,15 @@ from carousel.coordinator import (
     samples,
     scratch,
     superseding,
+    troubles,
 )
 from carousel.coordinator.archive import ArchiveStore
 from carousel.coordinator.context import LeaderContext
+from carousel.coordinator.failed_terms import FailedTerms
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.notifier import Notifier
 from carousel.coordinator.offload import Offload
 from carousel.coordinator.replica import Replica
-from carousel.coordinator.troubles import LongTurn
 from carousel.coordinator.uploads import Uploads
 from carousel.coordinator.watch import Watch
 from carousel.coordinator.watchdog import Watchdog
@@ -84,6 +85,7 @@ class Coordinator:
         self._new_replica = partial(Replica, self.log.blobs, self._archives, medium)
         self._replica = self._new_replica()
         self._watchdog = Watchdog(is_lone=len(site.cluster.coordinator) == 1)
+        self._failed_terms = FailedTerms()
         self._old_catalogs = WeakSet[object]()  # that work from an earlier term still holds
 
     def member(self) -> CoordinatorStatus:
@@ -96,6 +98,7 @@ class Coordinator:
             awaited_nodes=awaited_nodes(waiting),
             handicap=self.log.handicap(),
             level=levels.LEVEL,
+            failed_terms=tuple(self._failed_terms.own()),
         )
 
     def is_ready(self) -> bool:
@@ -181,7 +184,7 @@ class Coordinator:
                 term = await first(*following, *chores)
                 with self._watchdog.watching():
                     await self._lead(term)
-            except (Lost, ColdStoreDamaged, LongTurn) as lost:
+            except (Lost, ColdStoreDamaged) as lost:
                 log.warning("reading the log again", extra={"cause": str(lost)})
             self._old_catalogs.add(self._replica.catalog)
             self._replica = self._new_replica()
@@ -215,11 +218,13 @@ class Coordinator:
             await asyncio.sleep(ADDRESSES_EVERY_S)
 
     async def _lead(self, term: Term) -> None:
+        """A bug ends only the term, unless it is an error with no request or campaign behind it."""
         log.info("leading", extra={"epoch": term.epoch, "sequence": self._replica.sequence})
+        catalog = self._replica.catalog
         try:
-            leader = Leader(
-                self.site, self._replica, term, self._offload, self.relay.take_headcount()
-            )
+            aside = self._failed_terms.records(catalog, term.epoch, self.watch.failed_terms())
+            headcount = self.relay.take_headcount()
+            leader = Leader(self.site, self._replica, term, self._offload, headcount, aside)
             self.leading = LeaderContext(self.site, leader, self._offload, self._uploads)
             self._leading.set()
             chores = (
@@ -235,6 +240,15 @@ class Coordinator:
             await first(
                 leader.run(), notifier.run(), *chores, *follow_ups, memory.keep_pages_huge()
             )
+        except (Lost, ColdStoreDamaged):
+            raise
+        except Exception as bug:
+            if self.leading and (request := self.leading.leader.failed_request):
+                troubles.report(request.what, bug)
+            elif not self._failed_terms.note(catalog, term.epoch, bug):
+                if not isinstance(bug, troubles.LongTurn):
+                    raise
+                troubles.report("a turn", bug)
         finally:
             if self.leading:
                 self.leading.residents.stop()

@@ -30,6 +30,7 @@ MAX_ALARMS_OF_A_KIND = 100
 _OF_A_ROW = (
     "campaign_stalled", "outputs_cramped", "outputs_doubtful", "redo_unfinished",
     "restore_unaccepted", "delivery_refused", "delivery_failing", "delivery_not_archived",
+    "campaign_set_aside",
 )  # fmt: skip
 
 

@@ -31,6 +31,7 @@ from carousel.protocol.status import (
     CampaignQuery,
     CampaignStatus,
     CoordinatorStatus,
+    FailedTerm,
     Sample,
     Status,
 )
@@ -208,6 +209,10 @@ class Watch:
     async def ask_others(self) -> list[CoordinatorStatus]:
         others = [node for node in self._site.cluster.coordinator if node.name != self._name]
         return await asyncio.gather(*map(self._member, others))
+
+    def failed_terms(self) -> list[FailedTerm]:
+        """Return those of the others, as of the last poll."""
+        return [it for row in self._others.values() for it in row.failed_terms]
 
     def leaders_sequence(self) -> int | None:
         """Return how far the log had got at the last poll, if another coordinator led then."""

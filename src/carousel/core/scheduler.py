@@ -407,7 +407,7 @@ class Scheduler(Observed):
                 self._phase_changed(record)
             case r.TasksChanged():
                 self._tasks_changed(record)
-            case r.Paused() | r.Amended() | r.OutputsAccepted() | r.RedoForgotten():
+            case r.Paused() | r.Amended() | r.OutputsAccepted() | r.RedoForgotten() | r.TakenUp():
                 self._steered(record)
             case r.CampaignHeld() | r.CampaignReleased():
                 self.queues.upset(queue := self.queues.all[record.campaign])
@@ -551,11 +551,13 @@ class Scheduler(Observed):
         elif not self.buffer.servable[queue.campaign.tasks.inputs_of(tasks)].all():
             self._changed(queue)
 
-    def _steered(self, record: r.Paused | r.Amended | r.OutputsAccepted | r.RedoForgotten) -> None:
+    def _steered(
+        self, record: r.Paused | r.Amended | r.OutputsAccepted | r.RedoForgotten | r.TakenUp
+    ) -> None:
         if isinstance(record, r.Paused | r.Amended):
             self._amended(record)
             return
-        # To the scheduler, a restore's hold is a pause of all that stems from the campaign.
+        # To the scheduler, `held_by` is a pause of all that stems from the campaign.
         for member in with_all_made_from(self.queues.all[record.campaign].campaign):
             self._amended(r.Paused(record.at, member.id, not member.may_run))
 

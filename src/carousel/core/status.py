@@ -108,7 +108,7 @@ class _Rows:
             campaign.facts.phase == Phase.CANCELLED,
             state in ("done", "cancelled"),
         )
-        delivers = wait.block.kind is not kinds.UNACCEPTED and (
+        delivers = wait.block.kind not in (kinds.UNACCEPTED, kinds.SET_ASIDE) and (
             (state == "held" or why.limit == "parent") and self.look.context.is_delivering(campaign)
         )
         if not endings.has_run_out(campaign):
@@ -145,7 +145,7 @@ class _Rows:
         campaign, wait, catalog = queue.campaign, self.waits[queue], self.look.catalog
         name, has_run_out = campaign.name, endings.has_run_out(campaign)
         owing = (catalog.campaign(it).root.supplies for it in catalog.site.follow_ups_owed)
-        block = endings.restore_hold(campaign)
+        block = endings.hold(campaign)
         is_unsure = wait.state != "held" and standing.under_review(catalog, campaign)
         if not block and has_run_out and is_unsure:
             block = kinds.REDO_PENDING(name, what="which of its outputs stand")

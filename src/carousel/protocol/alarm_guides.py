@@ -133,6 +133,15 @@ GUIDES: dict[str, Guide] = {
         "The owner gives each command since the backup again, in its first order: every `amend`, "
         "`redo`, `cancel` and new step. Only then comes `carousel accept NAME`.",
     ),
+    "campaign_set_aside": Guide(
+        "campaign",
+        "warning",
+        "Two leaders have met an error or an endless turn over the campaign, so it and its steps "
+        "are held.",
+        "The campaign's time, and the room that its claims keep. Nothing of it is lost.",
+        "It is a bug: report the traceback in the coordinators' logs. `carousel resume NAME` tries "
+        "again, and `carousel cancel NAME` frees its room.",
+    ),
     "outputs_lost": Guide(
         "campaign",
         "critical",
@@ -352,7 +361,7 @@ GUIDES: dict[str, Guide] = {
     "leader_work_failing": Guide(
         "site",
         "warning",
-        "Some background work of the leader fails, such as a checkpoint. It is being retried.",
+        "Some work of the leader fails, such as a checkpoint or a row of `status`. It is retried.",
         "Without checkpoints the log grows, and a failover takes longer.",
         "Read the leader's log, and look for a full disk. Restarting the leader hands the work to "
         "another coordinator.",

@@ -298,6 +298,14 @@ class GroupStatus(View, kw_only=True):
     may_keep_bytes: int | None = None
 
 
+class FailedTerm(msgspec.Struct, kw_only=True, frozen=True):
+    """A term as the leader, which an error or an endless turn over a campaign has ended."""
+
+    epoch: int
+    campaign: str
+    cause: str
+
+
 class CoordinatorStatus(View, kw_only=True):
     name: str
     role: Literal["leader", "follower", "waiting", "unreachable"]
@@ -306,6 +314,7 @@ class CoordinatorStatus(View, kw_only=True):
     handicap: str = ""  # why it would make a poor leader
     level: int = 0  # the highest of the catalog that its release reads
     awaited_nodes: tuple[str, ...] = ()  # absent nodes whose start would end its wait
+    failed_terms: tuple[FailedTerm, ...] = ()  # its own, of the last hour
 
 
 class Status(View, kw_only=True):

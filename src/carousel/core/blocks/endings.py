@@ -2,7 +2,7 @@
 
 from carousel.core.blocks import kinds
 from carousel.core.blocks.block import Block, Kind
-from carousel.core.catalog import account, doubts
+from carousel.core.catalog import account, doubts, set_aside
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase
 from carousel.protocol.alarms import Alarm
@@ -23,12 +23,14 @@ def remaining(campaign: Campaign, now: float) -> Block | None:
     return from_alarm(kinds.DOUBTFUL, alarm) if alarm else None
 
 
-def restore_hold(campaign: Campaign) -> Block | None:
+def hold(campaign: Campaign) -> Block | None:
     """With a forgotten redo, acceptance has to wait for the manifests. So has the hold of a
     campaign that has nothing to run.
     """
-    if not (root := campaign.held_by_restore):
+    if not (root := campaign.held_by):
         return None
+    if aside := campaign.set_aside_by:
+        return from_alarm(kinds.SET_ASIDE, set_aside.alarm(aside))
     is_early = root.facts.redo_forgotten and any(it.manifests_unread for it in campaign.family)
     if is_early and has_run_out(campaign):
         return None

@@ -37,6 +37,7 @@ DELIVERY_LATE = Kind("delivery", "{left}", [_CURES], state="delivering")
 DELIVERY_REFUSED = Held("delivery", "{left}", [_CURES])
 DOUBTFUL = Held("owner", "{message}", [_CURES], alarm="outputs_doubtful")
 UNACCEPTED = Held("owner", "{message}", [_CURES], alarm="restore_unaccepted")
+SET_ASIDE = Held("owner", "{message}", [_CURES], alarm="campaign_set_aside")
 REDO_PENDING = Kind("none", "{what} is being worked out", state="queued")
 HALF_REDONE = Held(
     "owner",

@@ -127,7 +127,7 @@ _IGNORE_CLAIMS = (
     kinds.GRIDLOCK,
 )
 _FIRST: list[Finder] = [
-    lambda _, queue: endings.restore_hold(queue.campaign),
+    lambda _, queue: endings.hold(queue.campaign),
     _by_trial,
     _by_ending,
     reads.by_barrier,

@@ -40,8 +40,10 @@ def accept(now: float, catalog: Catalog, named: Campaign) -> tuple[str, list[r.R
 
 def resumed(campaign: Campaign, *, changes: bool) -> str:
     """Return the answer to `resume`, which must not pass for an acceptance."""
-    if not (root := campaign.held_by_restore):
+    if not (root := campaign.held_by):
         return f"{campaign.name} may run"
+    if not root.awaits_acceptance:
+        return f"{campaign.name} may run" + f" once {root.name} does" * (root is not campaign.root)
     held = (
         f"a restore holds {campaign.name}, and `resume` does not end that. Give each command "
         f"since the backup again, and then `carousel accept {root.name}`"

@@ -13,6 +13,7 @@ from typing import Any
 import msgspec
 
 from carousel.core.catalog import records as r
+from carousel.core.catalog import set_aside
 from carousel.core.context import Context
 from carousel.errors import Conflict
 from carousel.protocol.commands import Outcome
@@ -61,6 +62,14 @@ class Signer:
                 raise Conflict("this call has been sent again since, so this copy of it is void")
             if signature.signed_at is None:
                 signature.require_right()
+                self._refuse_if_set_aside(signature)
+
+    def _refuse_if_set_aside(self, signature: Signature) -> None:
+        catalog = self._context.catalog
+        number = catalog.campaign_ids.get(signature.campaign or "")
+        root = None if number is None else catalog.campaigns[number].set_aside_by
+        if root and signature.verb not in ("", "cancel", "resume"):  # a submission has no verb
+            raise Conflict(f"only `cancel` and `resume` work now: {set_aside.alarm(root).text}")
 
     def note_repeat(self, signature: Signature) -> None:
         if signature.copy_number > self._people.repeats.get(signature.call, 1):

@@ -152,6 +152,7 @@ class Facts(msgspec.Struct, weakref=True):
     replacing_from: int = 0
     flaws: dict[int, Flawed] = {}  # by `Flaw`, for those that some output has
     restored: bool = False  # of a root: from a restore that lost entries, until OutputsAccepted
+    set_aside: str = ""  # of a root: the cause in its SetAside, until TakenUp
 
 
 class Campaign:
@@ -338,7 +339,7 @@ class Campaign:
     @property
     def may_run(self) -> bool:
         facts = self.facts
-        is_stopped = facts.paused or facts.on_hold or self.held_by_restore
+        is_stopped = facts.paused or facts.on_hold or self.held_by
         return self.active and facts.settled and not is_stopped
 
     @property
@@ -349,17 +350,24 @@ class Campaign:
         return facts.restored or facts.redo_forgotten or is_spared
 
     @property
-    def held_by_restore(self) -> "Campaign | None":
-        """The first root that awaits acceptance, of its own and those that it stems from.
+    def held_by(self) -> "Campaign | None":
+        """The first root that awaits acceptance or is set aside, of its own and its makers.
 
         While there is one, nothing of it is run or delivered, and no standing order removes an
         output of it.
         """
         if step := self.step:
             supplier = step.supplier
-            if above := step.parent.held_by_restore or (supplier and supplier.held_by_restore):
+            if above := step.parent.held_by or (supplier and supplier.held_by):
                 return above
-        return self.root if self.root.awaits_acceptance else None
+        return self.root if self.root.awaits_acceptance or self.root.facts.set_aside else None
+
+    @property
+    def set_aside_by(self) -> "Campaign | None":
+        """The first root that is set aside, of its own and its makers."""
+        makers = filter(None, (self.step.parent, self.step.supplier) if self.step else ())
+        own = self.root if self.root.facts.set_aside else None
+        return next(filter(None, (it.set_aside_by for it in makers)), own)
 
     @property
     def unfinished(self) -> int:

@@ -82,7 +82,7 @@ def may_be_taken_in(facts: Facts) -> bool:
 def _is_alone_and_final(campaign: Campaign) -> bool:
     facts = campaign.facts
     linked = len(campaign.family) > 1 or campaign.readers or campaign.supplies or campaign.waiting
-    redone = campaign.redone_total or campaign.awaits_acceptance or facts.collects
+    redone = campaign.redone_total or campaign.held_by or facts.collects
     is_held = doubts.unexcused(campaign)
     return _is_final(facts) and not (linked or redone or is_held or campaign.spec.intermediate)
 

@@ -69,6 +69,7 @@ class SiteFacts(msgspec.Struct):
     cap_in_doubt_after: int | None = None
     level: int = 1  # as in the latest LevelRaised
     evidence: dict[int, Evidence] = {}  # by campaign, of those that have not ended
+    set_aside_floor: int = 0  # of the latest SetAside
     # By file, where the inventory has no checksum and rot was found: the edition and its old sum.
     first_sums: dict[int, tuple[int, int]] = {}
 

@@ -19,6 +19,7 @@ from carousel.core.catalog import (
     node_changes,
     notes,
     outputs,
+    set_aside,
     standing,
     trials,
 )
@@ -45,6 +46,7 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.sealing import Sealing
 from carousel.core.catalog.site_facts import SiteFacts
 from carousel.core.catalog.steps import Ints
+from carousel.core.catalog.ties import with_all_made_from
 from carousel.errors import NotFound
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, SUPPLIER_SUFFIX, SUPPLY
 from carousel.protocol.worker import Result
@@ -66,7 +68,7 @@ class Catalog:
         self.campaign_ids: dict[str, int] = {}
         self.node_ids: dict[str, int] = {}
         self.unfinished: dict[int, Campaign] = {}  # those that have not ended, in no set order
-        self.half_redone: dict[int, Campaign] = {}  # those between the two steps of a redo
+        self.half_redone: dict[int, Campaign] = {}  # those whose redos are due their second step
         self.changes = Changes()
         # For a snapshot. It is told which campaigns the record may change.
         self.before_apply: Callable[[r.Record, Collection[int]], None] | None = None
@@ -129,6 +131,7 @@ class Catalog:
             r.SplitChosen: self._split_chosen,
             **dict.fromkeys((r.LaterSweep, r.Yielded), self._claims_noted),
             **dict.fromkeys((r.CampaignHeld, r.CampaignReleased), self._hold_noted),
+            **dict.fromkeys((r.SetAside, r.TakenUp), self._set_aside),
             **dict.fromkeys(get_args(GroupRecord), lambda record: self.site.groups.apply(record)),
             r.Noted: lambda note: self.apply(notes.typed(note)),
             r.RestoredFromBackup: self._restored,
@@ -170,6 +173,8 @@ class Catalog:
             return record.output_bytes
         if isinstance(record, r.RestoredFromBackup):
             return range(len(self.campaigns))
+        if isinstance(record, r.SetAside | r.TakenUp):
+            return [it.id for it in with_all_made_from(self.campaigns[record.campaign])]
         number = getattr(record, "campaign", None)
         return {number, self.campaigns[number].root.id} if isinstance(number, int) else ()
 
@@ -181,9 +186,8 @@ class Catalog:
                 self.sealing.ended(campaign)
                 self.site.evidence.pop(number, None)
             _set_or_clear(self.unfinished, number, None if ended else campaign)
-            _set_or_clear(
-                self.half_redone, number, campaign if campaign.facts.half_redone else None
-            )
+            is_due = campaign.facts.half_redone and not campaign.set_aside_by
+            _set_or_clear(self.half_redone, number, campaign if is_due else None)
 
     def unsealed(self) -> list[Campaign]:
         """Return in order the campaigns for which a leader may have anything to do unasked."""
@@ -717,6 +721,11 @@ class Catalog:
 
     def _hold_noted(self, record: r.CampaignHeld | r.CampaignReleased) -> None:
         history.note_hold(self.campaigns[record.campaign], record)
+
+    def _set_aside(self, record: r.SetAside | r.TakenUp) -> None:
+        if isinstance(record, r.SetAside):
+            self.site.set_aside_floor = record.floor
+        set_aside.apply(self.campaigns[record.campaign], record)
 
     def _restored(self, record: r.RestoredFromBackup) -> None:
         self.site.end_edition()

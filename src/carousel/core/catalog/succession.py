@@ -134,7 +134,7 @@ def forgotten_redo(campaign: Campaign) -> Campaign | None:
 
 def unvouched(campaign: Campaign) -> bool:
     """Tell whether a restore has left it unknown what the destination has, or is to have."""
-    return campaign.manifests_unread or campaign.held_by_restore is not None
+    return campaign.manifests_unread or campaign.held_by is not None
 
 
 def states(member: Campaign, void: Flaw = Flaw.WITHDRAWN) -> NDArray[np.uint8]:

@@ -87,7 +87,7 @@ class Forecaster:
     def _goes_on(self, queue: TaskQueue) -> bool:
         """Return whether it runs, or its workers are only away for now."""
         facts = queue.campaign.facts
-        is_held = facts.on_hold or queue.campaign.held_by_restore
+        is_held = facts.on_hold or queue.campaign.held_by
         is_stopped = facts.paused or is_held or queue.breaker.tripped
         return not is_stopped and self.measures.slots(queue) > 0
 

@@ -52,7 +52,7 @@ def may_go_unasked(
     """Tell which of these outputs a standing order may remove. They have `arrived` if they are
     about to be recorded as delivered. `passed` is as for `claimed`.
     """
-    if member.held_by_restore:  # it may have forgotten that the order was taken back
+    if member.held_by:  # it may have forgotten that the order was taken back
         return np.zeros(len(rows), np.bool_)
     delivered = flagged(member, rows, TaskFlag.DELIVERED) | arrived
     valid = member.state[rows] == TaskState.COMMITTED

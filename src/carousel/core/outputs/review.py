@@ -26,10 +26,11 @@ class Reviews:
     def advance(self) -> None:
         """A cause that changes during a review has it begin again."""
         context, due = self._context, self._context.catalog.site.under_review
-        while due:
-            number, edition = next(iter(due.items()))
+        campaigns = context.catalog.campaigns
+        while found := next((it for it in due.items() if not campaigns[it[0]].set_aside_by), None):
+            number, edition = found
             if self._under_way.get(number, (0,))[0] != edition:
-                work = self._review(context.catalog.campaigns[number])
+                work = self._review(campaigns[number])
                 self._under_way[number] = edition, context.allowance.in_turns(work)
             for _ in self._under_way[number][1]:
                 context.wake(context.now)

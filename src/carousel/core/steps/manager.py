@@ -48,6 +48,7 @@ class StepManager:
         self._busy: dict[int, Reader] = {}  # those that may have work
         self._halts: Counter[Campaign] = Counter()  # by the campaign that reads tape
         self._stopped: defaultdict[StartLimit, set[Campaign]] = defaultdict(set)
+        self._any_set_aside = bool(context.catalog.site.set_aside_floor)  # ever
         for campaign in context.catalog.unsealed():
             self._add(campaign)
             if campaign.active and not campaign.reads_tape:
@@ -90,6 +91,8 @@ class StepManager:
             self._context.wake(self._context.now)
 
     def _is_halted(self, campaign: Campaign) -> bool:
+        if self._any_set_aside and campaign.set_aside_by:
+            return True
         return bool(self._halts) and source_of(campaign) in self._halts
 
     def behind(self) -> list[Campaign]:
@@ -124,7 +127,7 @@ class StepManager:
             step_queue.offer(rows)
         elif isinstance(record, r.OutputsDeleted) and record.intermediate:
             pass
-        elif isinstance(record, r.OutputsAccepted):
+        elif isinstance(record, r.OutputsAccepted | r.TakenUp):
             for each in self._intermediates.values():
                 each.search()
         elif isinstance(record, r.FilesCorrected):  # a retired file may be back
@@ -239,7 +242,7 @@ class StepManager:
     def review_parents(self) -> None:
         """Tell each step that reads tape whether its parent can run. Call this before recalls."""
         for reader in list(self._busy.values()):  # early tasks may wake a step that had ended
-            if reader.follower:
+            if reader.follower and not (self._any_set_aside and reader.campaign.set_aside_by):
                 for member in reader.step.parent.family:
                     if queue := self._queues.on_tape.get(member.id):
                         self._early_tasks.review(queue)

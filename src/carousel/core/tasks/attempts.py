@@ -205,7 +205,7 @@ class TaskQueue(Backlog):
             not self.slots
             or facts.paused
             or facts.on_hold
-            or self.campaign.held_by_restore
+            or self.campaign.held_by
             or (self.parent_is_sick and not self.runs)
         ):
             return True

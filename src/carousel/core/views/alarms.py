@@ -6,7 +6,7 @@ from carousel.common.units import duration
 from carousel.core.blocks import attempts, endings, libraries, reads
 from carousel.core.blocks.look import Look
 from carousel.core.blocks.waits import Wait
-from carousel.core.catalog import account, doubts
+from carousel.core.catalog import account, doubts, set_aside
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.records import Phase
 from carousel.core.catalog.ties import download_of
@@ -22,7 +22,7 @@ MAX_NAMED = 3
 _OF_NODES = ("storage_awaited", "storage_away", "node_out_of_reach")
 SAYS_WHY_IT_STALLS = (
     "campaign_failing", "tasks_overdue", "tasks_outlast_workers", "tasks_restarting",
-    "outputs_cramped", "campaign_too_large", "restore_unaccepted",
+    "outputs_cramped", "campaign_too_large", "restore_unaccepted", "campaign_set_aside",
 )  # fmt: skip
 
 
@@ -76,6 +76,8 @@ def _of_catalog(campaign: Campaign, now: float) -> Iterator[Alarm]:
         yield alarm
     if campaign.awaits_acceptance:
         yield account.unaccepted(campaign)
+    if campaign.facts.set_aside:
+        yield set_aside.alarm(campaign)
 
 
 def _of_nodes(look: Look, status: Status) -> Iterator[Alarm]:

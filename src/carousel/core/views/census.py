@@ -137,7 +137,7 @@ class Census:
 
     def _unfinished_state(self, campaign: Campaign) -> CampaignState | None:
         facts = campaign.facts
-        if campaign.held_by_restore:
+        if campaign.held_by:
             return "held"
         if campaign.ended:
             if facts.half_redone or doubts.alarm(campaign):

@@ -84,6 +84,18 @@ class CampaignReleased(Record):
     campaign: int
 
 
+class SetAside(Record):
+    """Leaders have failed over this root: see catalog/set_aside.py."""
+
+    campaign: int
+    cause: str
+    floor: int  # the first id of the term that begins with this
+
+
+class TakenUp(Record):
+    campaign: int
+
+
 AnySchedulingRecord = (
     Limited
     | CapSet
@@ -97,4 +109,6 @@ AnySchedulingRecord = (
     | Yielded
     | CampaignHeld
     | CampaignReleased
+    | SetAside
+    | TakenUp
 )

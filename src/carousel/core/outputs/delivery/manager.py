@@ -52,7 +52,9 @@ OWN_PATHS = "{campaign}/{task}/{output_id}/{file}"
 REVIEW_EVERY_S = 1.0  # all backlogs are weighed so often, since other outputs come and go
 
 _Part = DeliveryQueue | RetractionWorker | DeliveryVerifier | ManifestWriter | Reading
-_HOLDS = r.OutputsAccepted | r.ManifestsRead | r.RedoForgotten | r.Approved | r.ReviewEnded
+_HOLDS = (
+    r.OutputsAccepted | r.ManifestsRead | r.RedoForgotten | r.Approved | r.ReviewEnded | r.TakenUp
+)
 
 
 class DeliveryReport(NamedTuple):
