@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from traceback import walk_stack
-from types import CodeType, FrameType
+from types import CodeType, FrameType, TracebackType
 
 from carousel import core
 from carousel.consensus import lease
@@ -93,10 +93,17 @@ class Watchdog:
             is_over = (used_s > REPEAT_S and work in self._too_long) or is_over
         if is_over:
             self._turned_cpu_s = time.thread_time()
-            error = LongTurn(f"one turn of the leader was interrupted after {used_s:.1f} s of CPU")
+            words = f"one turn of the leader was interrupted after {used_s:.1f} s of CPU"
             if is_change:
-                leader.give_up(error)
-            raise error
+                leader.give_up(LongTurn(words).with_traceback(_traceback(frames)))
+            raise LongTurn(words)
+
+
+def _traceback(innermost_first: list[FrameType]) -> TracebackType | None:
+    rest = None
+    for frame in innermost_first:
+        rest = TracebackType(rest, frame, frame.f_lasti, frame.f_lineno or 0)
+    return rest
 
 
 def _leader_in(frames: list[FrameType]) -> Leader | None:

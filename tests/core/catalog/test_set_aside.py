@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from carousel.core.catalog import records as r
-from carousel.core.steps.task_builder import TaskBuilder
+from carousel.core.steps.task_builder import StepTaskBuilder
 from carousel.protocol import commands as c
 from carousel.protocol.base import first_id
 from tests.support.productions import Works
@@ -40,7 +40,7 @@ def test_it_loses_nothing_and_ends_whole_once_resumed(monkeypatch, name, commits
     )
     staged = [int(it) for it in claimed if site.engine.scheduler.buffer.servable[int(it)]]
     with monkeypatch.context() as patch:
-        patch.setattr(TaskBuilder, "advance", lambda _: 1 / 0)
+        patch.setattr(StepTaskBuilder, "advance", lambda _: 1 / 0)
         set_aside(site, name)
         site.head("other")  # which reads the same files, and gives up its claims on them
         site.finish("other")
