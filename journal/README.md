@@ -61,6 +61,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [leader-throughput](leader-throughput.md) | how many commits one leader can make. Its moving of workers between followers is **Replaced** by [herds](herds.md) |
 | [cost-of-a-task](cost-of-a-task.md) | what a task costs the core and the simulator |
 | [full-size](full-size.md) | a coordinator with 20 million files |
+| [a-loop-that-was-missed](a-loop-that-was-missed.md) | a watchdog for long turns, and setting aside a campaign that ends two terms |
 | [bounded-turns](bounded-turns.md) | one allowance for a turn of the leader, and the test that no turn grows |
 | [finding-names](finding-names.md) | finding 20 million names among 20 million |
 | [abandoned-requests](abandoned-requests.md) | dropping bulk requests whose callers have left |

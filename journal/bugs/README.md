@@ -492,6 +492,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [step-never-runs-after-outage](step-never-runs-after-outage.md) | A large step never ran again after its storage nodes had been away |
 | [step-old-files-go-first](step-old-files-go-first.md) | A step's old file went before its new one was there |
 | [step-on-supplier-wrong-manifest](step-on-supplier-wrong-manifest.md) | The manifest of a step that read `STEP.shared` named another campaign's files |
+| [one-bug-stops-every-leader](one-bug-stops-every-leader.md) | Any loop or error that one leader met stopped each next one too |
 | [step-patterns-hang-every-leader](step-patterns-hang-every-leader.md) | A step with 20,000 patterns stopped each leader in turn |
 | [step-priority-is-ignored](step-priority-is-ignored.md) | A step's priority and deadline counted for nothing when slots were shared |
 | [step-redo-command-spills](step-redo-command-spills.md) | A command for the redo of one task of a step ran on all its later tasks |

@@ -10,6 +10,7 @@ from carousel.core.scheduler import Scheduler
 from carousel.errors import Conflict, Internal
 from carousel.protocol import commands as c
 from carousel.protocol.status import FailedTerm
+from tests.support.expected_failures import known
 from tests.support.leaders import playing
 from tests.support.planted import alarms, raises, spins, terms_of, until_alarm
 from tests.support.productions import Works
@@ -130,3 +131,12 @@ def test_the_failures_of_all_coordinators_count_once_and_lead_up_the_chain(monke
         fail_over(old := FailedTerms(), site, 5, "reco")
         assert not old.own()
     assert set_aside(failures, site, 6) == ["reco"]
+
+
+@known("only a campaign or a request can be set aside")
+def test_an_error_over_a_peer_has_a_subject():
+    site = Works(4)
+    try:
+        raises(site.engine.context.nodes[0])
+    except ValueError as bug:
+        assert FailedTerms().note(site.catalog, 1, bug)
