@@ -34,6 +34,7 @@ It also stops the forming of steps' tasks, reviews, unfinished redos and the sea
 
 - **A reading that fails alone is asked for again.** Chores and `wait` ask each second, so the leader would be frozen for 10 s of every 11. The same reading now gets 0.25 s for an hour, and a failed row rests for a minute.
 - **The first interrupted changes had no subject.** A future keeps the traceback that its error had when it was set, and the handler set one that had yet to be raised. Terms then failed for ever. The handler now builds the traceback.
+- **A dry run goes on within the core's steps.** A fault there would have ended two terms, and set a sound campaign aside. It now answers with the error.
 - **Some questions change soft state** that repairs depend on, such as `ReplicaManager.scan`. An interruption there counts as one of a change.
 
 ## Measured
@@ -46,7 +47,8 @@ Three coordinators as processes, on a busy machine. Each fault was planted in a 
 | a loop as a task commits, or as a step forms tasks | 31 s | 3 |
 | a loop in a row of `status` | 11 s | 0 |
 
-FROZEN
+A cluster of 81d249f5 was frozen by the `amend` in a trial of a pairwise reduction over two million tasks, and was then upgraded. It answered after 5 s, finished a new campaign after 7 s, and ran the trial again.
+With the search's loop put back, it did the first two as quickly, and then raised `leader_work_failing` for the redo. It lost no further term.
 
 ## Costs, and what is open
 

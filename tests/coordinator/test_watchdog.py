@@ -6,6 +6,7 @@ import time
 from contextlib import suppress
 
 import pytest
+from msgspec.structs import replace
 
 from carousel.coordinator import failing_rows, growth, inquiries, watchdog
 from carousel.core import status
@@ -71,6 +72,26 @@ async def test_a_question_that_spins_again_is_interrupted_sooner(tmp_path, monke
         while longest_s:
             with pytest.raises(CarouselError, match="LongTurn"):
                 await client.detail("reco")
+    assert len(terms) == 1
+
+
+@pytest.mark.parametrize("fault", [spins, raises])
+@pytest.mark.parametrize("is_later", [False, True], ids=["at once", "in a later turn"])
+async def test_a_dry_run_fails_alone(tmp_path, monkeypatch, fault, is_later):
+    terms = terms_of(monkeypatch)
+
+    def work_out(*_):
+        yield from [10**9] * 3
+        fault(monkeypatch)
+
+    async with small(tmp_path) as (_, client):
+        planted = (
+            ("_work_out", work_out) if is_later else ("_change", lambda *_: fault(monkeypatch))
+        )
+        monkeypatch.setattr(Controls, *planted)
+        with pytest.raises(CarouselError, match=r"LongTurn|ValueError"):
+            await client.command(replace(PAUSE, dry_run=True))
+        assert (await client.status()).campaigns[1].state == "running"
     assert len(terms) == 1
 
 

@@ -177,17 +177,20 @@ class Leader:
         self.engine.signer.admit(SIGNATURE.get())
         request = next(self._requests)
         reply: asyncio.Future[Outcome] = self._loop.create_future()
-        self._replies[request] = reply
 
         def signed(now: float) -> None:
-            try:
-                with self.engine.signer.signing(SIGNATURE.get()):
-                    call(now, request, *arguments)
-            except Exception:
-                self.failed_request = SIGNATURE.get()
-                raise
+            with self.engine.signer.signing(SIGNATURE.get()):
+                call(now, request, *arguments)
 
-        self.feed(signed)
+        if self.ended.done():
+            return self._unless_ended(reply)
+        if any(getattr(it, "dry_run", False) for it in arguments):  # so it fails alone
+            signed(self.engine_now().context.now)
+            self._step_soon()
+        else:
+            self.feed(signed)
+            self.failed_request = SIGNATURE.get() if self.ended.done() else None
+        self._replies[request] = reply
         if self.engine.context.ready.records:  # the next append steps the core, ahead of its pace
             self._append_due.set()
         return self._unless_ended(reply)
@@ -367,6 +370,8 @@ class Leader:
 
     def _reply(self, request: int, answer: Outcome | CarouselError) -> None:
         reply = self._replies.pop(request)
+        if isinstance(answer, Internal) and answer.__cause__:
+            troubles.report("a request", answer.__cause__)
         if isinstance(answer, CarouselError):
             reply.set_exception(answer)
         else:

@@ -22,6 +22,7 @@ from carousel.coordinator import subjects
 from carousel.coordinator.context import LeaderContext
 from carousel.coordinator.leader import Leader
 from carousel.coordinator.troubles import LongTurn
+from carousel.core.campaigns.controls import Controls
 from carousel.core.context import Context
 from carousel.core.outputs.replicas.manager import ReplicaManager
 
@@ -36,6 +37,7 @@ _CHANGES = {
     call.__code__
     for call in (Leader._guarded, Context.record, ReplicaManager.scan, ReplicaManager._catch_up)
 }
+_DRY_RUN = Controls._answer_after.__code__  # which goes on within the core's steps
 
 
 class Watchdog:
@@ -83,14 +85,16 @@ class Watchdog:
         codes = [it.f_code for it in frames]
         if self._look.__code__ in codes or not (leader := _leader_in(frames)):
             return
-        is_over, is_change = used_s > self._longest_s, not _CHANGES.isdisjoint(codes)
+        innermost = next((it for it in codes if it in _CHANGES or it is _DRY_RUN), None)
+        is_over, is_change = used_s > self._longest_s, innermost in _CHANGES
         if not is_change:
             subject = subjects.of_frames(leader.catalog, frames)
-            entry = next((it for it in codes[::-1] if it.co_filename.startswith(_CORE)), codes[0])
+            in_core = (it for it in codes[::-1] if it.co_filename.startswith(_CORE))
+            entry = innermost or next(in_core, codes[0])
             work = entry, subject.name if subject else None
             if is_over:
                 self._too_long[work] = time.monotonic() + REMEMBERED_S
-            is_over = (used_s > REPEAT_S and work in self._too_long) or is_over
+            is_over |= used_s > REPEAT_S and work in self._too_long
         if is_over:
             self._turned_cpu_s = time.thread_time()
             words = f"one turn of the leader was interrupted after {used_s:.1f} s of CPU"

@@ -17,6 +17,7 @@ from carousel.core.campaigns.revisions import revision_for
 from carousel.core.campaigns.settings import check_amendment, reconfigure
 from carousel.core.catalog import records as r
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.cold_store import ColdStoreDamaged
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.ties import head_of
 from carousel.core.catalog.trials import awaits_approval
@@ -26,7 +27,7 @@ from carousel.core.outputs.delivery.manager import Deliveries
 from carousel.core.outputs.delivery.redirect import change_destination
 from carousel.core.outputs.room import review_drain
 from carousel.core.steps.removals import foresee
-from carousel.errors import BadInput, Conflict, NotFound
+from carousel.errors import BadInput, Conflict, Internal, NotFound
 from carousel.protocol import commands as c
 from carousel.protocol import levels, shell
 from carousel.protocol.commands import Outcome
@@ -158,7 +159,10 @@ class Controls:
                 campaign = self._catalog.campaign(command.campaign)
                 return _Change(*outdated.accept(self._context.now, self._catalog, campaign))
             case c.ChangeCampaign():
-                return self._change_campaign(self._catalog.campaign(command.campaign), command.verb)
+                campaign = self._catalog.campaign(command.campaign)
+                if campaign.root.facts.set_aside and command.verb in ("cancel", "resume"):
+                    return self._take_up(campaign, command.verb)
+                return self._change_campaign(campaign, command.verb)
             case c.ChangeTasks():
                 return self._change_tasks(self._live(command.campaign), command.verb, tasks)
             case c.Approve():
@@ -191,8 +195,16 @@ class Controls:
     def _answer_after(self, request: int, work: Iterator[int], outcome: Outcome) -> Iterator[None]:
         portions = self._context.settings.portions
         pairs = (rows * portions.pairs / portions.files for rows in work)
-        yield from self._context.allowance.in_turns(pairs)
-        self._answer(request, outcome)
+        try:
+            yield from self._context.allowance.in_turns(pairs)
+        except ColdStoreDamaged:
+            raise
+        except Exception as bug:  # a dry run changes nothing, so it fails alone
+            failure = Internal(f"the dry run failed: {type(bug).__name__}: {bug}")
+            failure.__cause__ = bug
+            self._context.ready.replies.append((request, failure))
+        else:
+            self._answer(request, outcome)
 
     def _work_out(self, command: c.Command, change: _Change, outcome: Outcome) -> Iterator[int]:
         """Complete the outcome, and yield the size of each part of that work before doing it."""
@@ -252,6 +264,14 @@ class Controls:
             "run, and the trial's outputs count"
         )
         return _Change(what, records, tasks, reopened=retried)
+
+    def _take_up(self, campaign: Campaign, verb: str) -> _Change:
+        """One that was cancelled may be set aside too, over what it still delivers."""
+        is_cancelled = campaign.facts.phase == Phase.CANCELLED
+        change = self._change_campaign(campaign, "cancel" if is_cancelled else verb)
+        change.what += f"; {campaign.root.name} is no longer set aside"
+        change.records.append(r.TakenUp(self._context.now, campaign.root.id))
+        return change
 
     def _change_campaign(self, campaign: Campaign, verb: str) -> _Change:
         now, facts, name = self._context.now, campaign.facts, campaign.name
