@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from carousel.core.catalog import records as r
-from carousel.core.catalog.ties import with_all_made_from
+from carousel.core.catalog.campaign import with_all_made_from
 from carousel.protocol.base import first_id
 from carousel.protocol.commands import ChangeCampaign
 from tests.trials.checks import require

@@ -5,10 +5,9 @@ from typing import NamedTuple, TypeVar
 
 from carousel.coordinator import subjects, troubles
 from carousel.core.catalog import account, set_aside
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import Campaign, with_all_made_from
 from carousel.core.catalog.cold_store import ColdStoreDamaged
 from carousel.core.catalog.records import TaskState
-from carousel.core.catalog.ties import with_all_made_from
 from carousel.core.context import Context
 from carousel.core.views.census import state_by_phase
 from carousel.protocol.alarms import Alarm

@@ -16,10 +16,9 @@ from carousel.core.buffer.store import Copy, Store
 from carousel.core.catalog import records as r
 from carousel.core.catalog import trials
 from carousel.core.catalog.bulk import TaskBatch
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import Campaign, with_all_made_from
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Unclaimed
-from carousel.core.catalog.ties import with_all_made_from
 from carousel.core.context import Context
 from carousel.core.interface import Peer
 from carousel.core.peers.presence import DOWN, EXPIRED, UP, Kind, Presence, State

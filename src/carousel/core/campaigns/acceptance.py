@@ -9,9 +9,9 @@ import numpy as np
 
 from carousel.common.units import count
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import Campaign, with_all_made_from
 from carousel.core.catalog.state import Catalog
-from carousel.core.catalog.ties import head_of, with_all_made_from
+from carousel.core.catalog.ties import head_of
 from carousel.core.outputs.delivery.redirect import accept_outputs
 from carousel.core.steps.intermediates import is_intermediate, on_the_nodes
 from carousel.errors import Conflict

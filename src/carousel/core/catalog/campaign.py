@@ -573,6 +573,14 @@ class Versions:
             self._origins[root.family[place].id] = origins
 
 
+def with_all_made_from(campaign: Campaign) -> Iterator[Campaign]:
+    """Yield its family, and each campaign that reads their outputs at any remove, parents first."""
+    root = campaign.root
+    yield from root.family
+    for step in filter(None, (*root.readers, root.supplies)):
+        yield from with_all_made_from(step)
+
+
 def bits_at(packed: bytes, tasks: NDArray[Any]) -> NDArray[np.bool_]:
     """Give these tasks' bits. Those past the end are not set."""
     bits, marked = np.frombuffer(packed, np.uint8), np.zeros(len(tasks), np.bool_)

@@ -6,8 +6,7 @@ see coordinator/failed_terms.py.
 
 from carousel.core.catalog import history
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.ties import with_all_made_from
+from carousel.core.catalog.campaign import Campaign, with_all_made_from
 from carousel.protocol.alarms import Alarm
 
 

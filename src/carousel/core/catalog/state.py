@@ -34,6 +34,7 @@ from carousel.core.catalog.campaign import (
     FailureGroup,
     Step,
     bits_at,
+    with_all_made_from,
 )
 from carousel.core.catalog.changes import Changes
 from carousel.core.catalog.cold_store import Medium
@@ -46,7 +47,6 @@ from carousel.core.catalog.records import TaskFlag, TaskState
 from carousel.core.catalog.sealing import Sealing
 from carousel.core.catalog.site_facts import SiteFacts
 from carousel.core.catalog.steps import Ints
-from carousel.core.catalog.ties import with_all_made_from
 from carousel.errors import NotFound
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, SUPPLIER_SUFFIX, SUPPLY
 from carousel.protocol.worker import Result

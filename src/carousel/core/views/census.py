@@ -12,11 +12,10 @@ from itertools import compress, islice
 from typing import Any
 
 from carousel.core.catalog import account, doubts
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import Campaign, with_all_made_from
 from carousel.core.catalog.claims import unfinished_supplier
 from carousel.core.catalog.records import Phase, TaskState
 from carousel.core.catalog.state import Catalog
-from carousel.core.catalog.ties import with_all_made_from
 from carousel.core.outputs.deletion import scope
 from carousel.protocol import patterns
 from carousel.protocol.status import ENDED, CampaignQuery, CampaignState, CampaignStatus

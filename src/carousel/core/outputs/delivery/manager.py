@@ -22,10 +22,9 @@ import numpy as np
 from carousel.common.units import count, duration
 from carousel.core.catalog import mentions
 from carousel.core.catalog import records as r
-from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.campaign import Campaign, with_all_made_from
 from carousel.core.catalog.records import TaskFlag
 from carousel.core.catalog.succession import unvouched
-from carousel.core.catalog.ties import with_all_made_from
 from carousel.core.context import Context, Heard
 from carousel.core.outputs.delivery import replacement
 from carousel.core.outputs.delivery.holds import Holds
