@@ -158,7 +158,8 @@ def test_rounds_that_a_further_step_reads_outlast_the_cancel(site):
 
 
 def test_a_reduction_with_a_round_that_an_earlier_release_cancelled_can_be_resumed(site):
-    reduced(site, fails={0: FOR_GOOD})
+    site.head("reco")
+    site.reduction("total", "reco")
     site.give(c.ChangeCampaign(campaign="total", verb="pause"))
     site.tell("total.round1", "cancel")
     assert site.give(c.ChangeCampaign(campaign="total", verb="resume")).changed
