@@ -41,6 +41,8 @@ The first version left the new command on each round's redo, for the sake of the
 The second review of a later round then refused it, after the amendment had been recorded. The new seeded trial found that in two of its first three batches.
 A redo now loses its command once that test is over, and the dry run takes the words from the amendment.
 
+A command that was carried out first went by portions too, though all in one turn. `tests/core/test_growth.py` saw its calls grow with the tasks, so it takes one pass again.
+
 ## What it costs
 
 - Some amendments in a trial are refused, and all wait for `redo_lock` and for their claims.

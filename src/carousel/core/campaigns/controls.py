@@ -1,5 +1,6 @@
 """Operators' commands, turned into records. A repeat changes nothing, and says so."""
 
+import sys
 from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -208,7 +209,7 @@ class Controls:
 
     def _work_out(self, command: c.Command, change: _Change, outcome: Outcome) -> Iterator[int]:
         """Complete the outcome, and yield the size of each part of that work before doing it."""
-        portion = self._context.settings.portions.files
+        portion = self._context.settings.portions.files if command.dry_run else sys.maxsize
         if change.records:
             outcome.tasks = change.tasks
             outcome.message = "dry run: " * command.dry_run + outcome.message
@@ -233,7 +234,10 @@ class Controls:
             for start in range(0, tasks, most := max(1, portion // each)):
                 end = min(start + most, tasks)
                 yield (end - start) * each
-                rows = np.arange(start, end) if chosen is None else chosen[start:end]
+                rows = chosen
+                if most < tasks:
+                    rows = np.arange(start, end, dtype=np.int32)
+                    rows = rows if chosen is None else chosen[rows]
                 inputs = campaign.claimed_inputs(rows)
                 found.append(np.unique_counts(self._scheduler.staged(inputs)))
         inputs, claims = map(np.concatenate, zip(*found, strict=True))
