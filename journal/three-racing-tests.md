@@ -8,4 +8,6 @@ Two of these made CI refuse a whole hand-in. A model tester traced the first two
 | `test_the_files_of_a_node_that_never_returns_are_released`, and two beside it | With two slots the scheduler rightly stages six, seven or eight files, and the tests waited for seven. A copy that is still on order at the kill goes only at the write-off, after 60.7 s of the test's 60 | The scenes have enough slots that seven files must come. In the first, all seven tasks run before the kill, so nothing is on order. No limit has changed |
 | `test_a_node_is_checked_if_its_word_of_a_loss_may_not_have_been_recorded` | It deletes a row behind the node's back, and a trigger then lowers the sum of the bytes. Once a second the node compares that sum with its own, finds a roll-back, and restarts. A read that met the restart got "the storage node is stopping" | The test puts the sum back, and requires that the node has not restarted |
 
+A second reader found that the new scene leaves out the copy on order. That case now has a test of its own, with a limit within the promised five minutes.
+
 The third was also too weak: after a restart a node is checked anyway, so the test could pass without its rule. A sleep of 0.98 s after the delete showed the restart at once.

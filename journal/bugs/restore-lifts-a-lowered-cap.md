@@ -4,6 +4,6 @@ A model tester found it at 81d249f5, with a script of this name. The buffer then
 
 **Cause.** Only the log had the cap. The leader took the greater of the restored cap and the nodes' last total.
 
-**Fix.** A lower total from a node that has heard of later shares than the backup becomes the cap. [acceptance-after-a-restore](../acceptance-after-a-restore.md) has the design.
+**Fix.** Nodes are told the latest `cap` and its time. A lower cap that is later than the backup's becomes the cap. The first fix went by the total of the nodes' shares. A model tester showed that this stays high while the buffer is full, which is when a cap is lowered (`restore-lifts-a-cap-lowered-while-full`). [acceptance-after-a-restore](../acceptance-after-a-restore.md) has the design.
 
-**Test.** `tests/core/peers/test_shares_restored.py`, `test_a_restore_keeps_a_lower_cap_only_if_the_nodes_heard_of_it_later`.
+**Test.** `tests/core/peers/test_shares_restored.py`, `test_a_restore_keeps_a_cap_that_was_lowered_later_though_the_buffer_was_full`.

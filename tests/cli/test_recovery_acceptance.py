@@ -78,6 +78,25 @@ def test_a_forgotten_mended_release(carousel):
     assert list(standing(carousel.folder / "results").values()) == [b"good\n"] * FILES
 
 
+def test_accepting_all_names_a_campaign_whose_manifests_cannot_be_read(carousel):
+    there = {"url": "results"}
+    carousel(
+        "submit",
+        carousel.campaign("reco", ["echo", "1", ">", "o"], RAW, destination=there),
+        "--wait",
+    )
+    carousel("submit", carousel.campaign("later", ["sleep", "1000"], RAW))
+    carousel("backup", "b.tar")
+    carousel("redo", "reco", "--task", 0, "--name", "fix", "--yes")
+    carousel.local.stop("c1")
+    (carousel.folder / "results").rename(carousel.folder / "unmounted")
+    carousel("restore", "b.tar", "--yes")
+    carousel.local.start()
+    carousel.local.wait_ready()
+    assert "manifests of reco" in carousel("accept", "--all", "--yes", status=2)
+    assert carousel.json("status", "later")["state"] != "held"
+
+
 def test_the_restore_names_a_trials_forgotten_amendment(carousel):
     carousel("submit", carousel.campaign("reco", ["echo", "bad", ">", "out"], RAW), "--first", 2)
     carousel("backup", "b.tar")

@@ -210,3 +210,16 @@ def test_an_old_version_is_removed_only_once_its_successor_has_come(
     done = carousel.client.fetch("last", tmp_path, overwrite=True)
     assert (done.removed, done.superseded, done.unreplaced) == (1, 1, 1)
     assert [it.name for task in "01" for it in (tmp_path / task).iterdir()] == ["new", "old"]
+
+
+def test_a_redos_fetch_replaces_only_its_own_tasks_files(carousel, tmp_path):
+    carousel("submit", carousel.campaign("both", ["echo", "old", ">", "old"], RAW), "--wait")
+    carousel.client.fetch("both", tmp_path)
+    for task, script in enumerate(["mkdir {output}/old; echo 1 > {output}/new"] * 2):
+        carousel(
+            "redo", "both", "--name", f"own{task}", "--task", task, "--yes", "--script", script
+        )
+    carousel("wait", "both")
+    done = carousel.client.fetch("own0", tmp_path, overwrite=True)
+    assert (done.failed, done.removed, done.unreplaced) == (0, 1, 1)
+    assert (tmp_path / "0/old").is_dir() and (tmp_path / "1/old").is_file()

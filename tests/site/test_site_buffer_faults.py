@@ -115,6 +115,15 @@ def test_the_files_of_a_node_that_never_returns_are_released(scene):
     eventually(lambda: not scene.hsm.online(), 60)
 
 
+def test_so_are_they_at_its_write_off_if_a_copy_may_be_on_order(scene):
+    """The promise is five minutes, and the write-off comes after one."""
+    scene.submit("first", "/a*")
+    eventually(lambda: scene.pins("s2"))
+    scene.local.kill("s2")
+    scene.carousel("cancel", "first", "--yes")
+    eventually(lambda: not scene.hsm.online(), 240)
+
+
 def test_the_recalls_of_a_tape_service_that_has_lost_its_disk_are_released(scene):
     (scene.hsm.folder / "queues").touch()
     scene.submit("first", "/a*")

@@ -69,10 +69,15 @@ async def test_a_failure_that_is_excused_once_is_not_excused_twice(bench, line):
 
 @pytest.mark.parametrize(
     "lines",
-    ["ls", "yes | head", "grep x /dev/null || x=$(grep x /dev/null) || :", "sleep 9 & kill $!"],
+    [
+        "ls",
+        "yes | head",
+        "grep -q x /dev/null || x=$(grep -c x /dev/null) || :",
+        "sleep 9 & kill $!",
+    ],
 )
 async def test_a_script_with_no_failed_process_needs_no_line(bench, lines):
-    assert await bench.run(SCRIPT, f"{lines}; echo", ">", "x")
+    assert await bench.run(SCRIPT, f"{lines}; echo", ">", "x", may_fail=[])
 
 
 @pytest.mark.parametrize(
@@ -85,6 +90,8 @@ async def test_a_script_with_no_failed_process_needs_no_line(bench, lines):
         ("{ grep -q absent {input}; echo rest; } | cat", ["bash:1"]),
         ("if grep -iq absent {input}; then :; fi; cat {input} | grep -c absent | cat", []),
         ("n=$(grep --count absent {input}; exit) || :", []),
+        ('echo "$(grep -q absent {input} || exit 1; cat {input})"', ["bash:1x1"]),
+        ("grep -e -count= {input} || :", ["grep:1x1"]),
         ("cmp -s {input} /dev/null || diff -rq {input} /dev/null || :", []),
     ],
 )

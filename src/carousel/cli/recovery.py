@@ -16,7 +16,7 @@ from carousel.cli.common import (
     YesOption,
 )
 from carousel.common import units
-from carousel.errors import BadInput, Conflict, NotFound
+from carousel.errors import BadInput, Conflict, Forbidden, NotFound
 from carousel.protocol import commands
 from carousel.protocol.status import CampaignQuery
 
@@ -142,7 +142,9 @@ def _with_its_cause(redo: str) -> str:
 
 def accept(
     campaigns: Annotated[list[str] | None, typer.Argument(help="Their names.")] = None,
-    every: Annotated[bool, typer.Option("--all", help="Every campaign that is held.")] = False,
+    every: Annotated[
+        bool, typer.Option("--all", help="All that are held and that you may steer.")
+    ] = False,
     dry_run: DryRunOption = False,
     yes: YesOption = False,
     cluster: ClusterOption = DEFAULT_CLUSTER,
@@ -152,20 +154,33 @@ def accept(
     if every == bool(campaigns):
         raise BadInput("name the campaigns to accept, or give --all")
     with common.connect(cluster) as client:
-        names = campaigns or [it.name for it in client.campaigns(CampaignQuery(state="held"))]
+        unfinished = CampaignQuery(state="unfinished")
+        names = campaigns or [it.name for it in client.campaigns(unfinished)]
+        refusals: dict[str, Conflict | Forbidden] = {}
 
         def give(*, dry_run: bool) -> commands.Outcome:
-            asked = (commands.AcceptRestore(campaign=name, dry_run=dry_run) for name in names)
-            outcomes = list(map(client.command, asked))
+            """One refusal keeps no other campaign held. With --all, others' are passed over."""
+            outcomes = []
+            refusals.clear()
+            for name in names:
+                try:
+                    asked = commands.AcceptRestore(campaign=name, dry_run=dry_run)
+                    outcomes.append(client.command(asked))
+                except (Conflict, Forbidden) as refusal:
+                    if campaigns or isinstance(refusal, Conflict):
+                        refusals[str(refusal)] = refusal
             changed = [it for it in outcomes if it.changed]
             lines = dict.fromkeys(it.message for it in changed or outcomes[: len(campaigns or ())])
-            message = "\n".join(lines) or "nothing to change: no campaign needs an acceptance"
+            message = "\n".join(lines) or "nothing was accepted"
             return commands.Outcome(changed=bool(changed), message=message)
 
         if not (yes or dry_run) and (effect := give(dry_run=True)).changed:
             common.confirm(f"If you go ahead: {effect.message.replace('dry run: ', '')}.", yes)
         outcome = give(dry_run=dry_run)
-    common.emit(outcome, as_json, outcome.message)
+    if outcome.changed or not refusals:
+        common.emit(outcome, as_json, outcome.message)
+    if refusals:
+        raise type(next(iter(refusals.values())))("; ".join(refusals))
 
 
 def replace_coordinator(

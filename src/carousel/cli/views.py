@@ -463,7 +463,11 @@ def fetched(result: "Fetched", folder: Path) -> str:
         text += f" Removed {count(result.removed, 'file')} of superseded outputs."
     if result.superseded:
         stale = f"{count(result.superseded, 'file')} of superseded outputs"
-        head = f"\nSUPERSEDED: it also has {stale}, which --overwrite removes."
+        head = f"\nSUPERSEDED: it also has {stale}"
+        if result.unreplaced < result.superseded:
+            head += ", which --overwrite removes."
+        if result.unreplaced:
+            head = head.removesuffix(".") + f". With no successor here, {result.unreplaced:,} stay."
         text += "\n  ".join([head, *result.superseded_paths])
     if result.failed:
         dropped = f"{result.dropped:,} delivered to the destination, and dropped from the nodes"

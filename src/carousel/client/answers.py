@@ -54,7 +54,7 @@ class Fetched(msgspec.Struct, kw_only=True):
     problems: list[str] = []  # the first few of the others
     superseded: int = 0  # files in the folder that are those of superseded outputs
     superseded_paths: list[str] = []  # the first few
-    unreplaced: int = 0  # those of them whose task has no valid output. They are never removed
+    unreplaced: int = 0  # those whose successor is not among the fetched. They are never removed
     removed: int = 0  # such files that `overwrite` took away
 
 

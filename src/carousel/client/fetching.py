@@ -89,9 +89,9 @@ class Layout:
             for name in map(files.in_utf8, names)
         ]
 
-    def check(self, site: Site, manifest: Path) -> set[str]:
-        """Return the files' paths, unless one may not be written or two clash. One file may not be
-        where another needs a folder, either.
+    def check(self, site: Site, manifest: Path) -> tuple[set[str], list[Path]]:
+        """Return the paths of the files and of the empty folders, unless one may not be written or
+        two clash. One file may not be where another needs a folder, either.
         """
         owners: dict[str, str] = {}
         folders: list[Path] = []
@@ -112,7 +112,7 @@ class Layout:
         for folder, task in {os.path.dirname(path): task for path, task in owners.items()}.items():
             for needed in filter(owners.__contains__, map(str, (folder, *Path(folder).parents))):
                 claim(needed, task)
-        return set(owners)
+        return set(owners), folders
 
     def remove(self, path: Path) -> None:
         """Remove a file or an empty folder, and each folder that this leaves empty."""
@@ -151,11 +151,11 @@ class Fetch:
             raise Forbidden("fetching outputs needs a named token, or the operator's")
         new = self._layout.check(site, manifest)
         files.make_folder(self._folder)
-        old = await waits.in_thread(partial(self._superseded, stale)) if stale else []
+        old = await waits.in_thread(partial(self._superseded, stale, manifest)) if stale else []
         waiting = old
         if self._overwrite:
             own_files.require_writable(site, old)
-            waiting = await waits.in_thread(partial(self._make_way, old, new))
+            waiting = await waits.in_thread(partial(self._make_way, old, *new))
         del new
         count = fetch_processes.count_for(pq.read_metadata(manifest).num_rows)
         copy = partial(Fetch(self._layout, self._overwrite)._copy, site, role, nodes, manifest)
@@ -237,10 +237,10 @@ class Fetch:
                 listed = list(folders)
                 list(threads.map(_sync_each, (listed[at::AT_ONCE] for at in range(AT_ONCE))))
 
-    def _make_way(self, old: list[Path], new: set[str]) -> list[Path]:
+    def _make_way(self, old: list[Path], new: set[str], empty: list[Path]) -> list[Path]:
         """Remove what is in a new file's way, and return what no new file will replace."""
         paths = set(map(Path, new)) if old else set()
-        folders, others = {folder for path in paths for folder in path.parents}, []
+        folders, others = {it for path in (*paths, *empty) for it in path.parents} | {*empty}, []
         for path in old:
             if path in paths and path.is_file():
                 continue
@@ -250,11 +250,14 @@ class Fetch:
                 others.append(path)
         return others
 
-    def _superseded(self, stale: Stale) -> list[Path]:
-        """Return the files and empty folders of superseded outputs that have a successor. Only a
-        file that still has such an output's content is ever taken for one.
+    def _superseded(self, stale: Stale, fetched: Path) -> list[Path]:
+        """Return the files and empty folders of superseded outputs whose successors are `fetched`.
+        Only a file that still has such an output's content is ever taken for one.
         """
         last = {row["attempt"] for row in rows_of(stale.unreplaced)}
+        if stale.root != self._layout.campaign:  # a redo, which has only some of the successors
+            own = {row["task"] for row in rows_of(fetched)}
+            last |= {row["attempt"] for row in rows_of(stale.superseded) if row["task"] not in own}
         last_versions: defaultdict[Path, set[str]] = defaultdict(set)
         suspects: defaultdict[Path, set[str]] = defaultdict(set)  # with their checksums
         folders, executables = set[Path](), set[Path]()

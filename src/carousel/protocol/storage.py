@@ -78,6 +78,7 @@ class Sharing(msgspec.Struct, array_like=True, frozen=True):
     total_bytes: int = 0  # the most that all may hold: the cap, or more after it was lowered
     nodes: tuple[str, ...] = ()  # all that may hold a part
     edition: int = 0  # it rises before room that a node has had goes to another
+    cap: tuple[float, int] = 0, 0  # when `carousel cap` was last given, and its bytes
 
 
 class StorageHello(Message):

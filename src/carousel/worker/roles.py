@@ -14,8 +14,10 @@ This file imports only the standard library, as the supervisor does.
 """
 
 import os
+import re
 import stat
 from collections.abc import Callable
+from itertools import pairwise
 from signal import SIGCHLD, SIGINT, SIGQUIT
 
 from carousel.worker import proc, shell_memory
@@ -26,6 +28,9 @@ USERS_DESCRIPTORS = 9  # scripts name those up to this one
 APPTAINERS = ("apptainer", "starter", "starter-suid")  # the programs that lead into a container
 
 Report = Callable[[End, "Process"], None]
+
+COUNTS = re.compile(rb"-[^-efmdABCDq]*c[^q]*|--count")
+TAKES_A_PATTERN = re.compile(rb"-[a-zA-Z]*e|--regexp")
 
 
 class Process:
@@ -46,6 +51,7 @@ class Process:
         self._role: Role = "child"
         self._end: End | None = None
         self._asks = False  # its program only answers a question
+        self._counts = False  # that answer is printed, so a script has no need to act on the status
         self._is_shell: bool = bool(parent and parent._is_shell)
         self._last_child: Process | None = None
         self._whole_pipes: set[str] = set()  # those of which it was born with both ends
@@ -92,6 +98,7 @@ class Process:
         self.program = proc.program_of(self.pid)
         question = QUESTIONS.get(self.program)
         self._asks = bool(question and any(map(question.fullmatch, _options(self.pid))))
+        self._counts = self._asks and any(map(COUNTS.fullmatch, _options(self.pid)))
         self.is_apptainer = (is_first or self.is_apptainer) and self.program in APPTAINERS
         self._is_shell = bool(proc.SHELL.fullmatch(self.program))
         if self._is_shell and not is_first:  # Make hands a whole pipe to all that it starts
@@ -132,10 +139,12 @@ class Process:
             self._doubted_id = (status.ids(b"NStgid") or [self.pid])[-1]
         elif self._has_marks:
             self.becomes("job")
-        last = self._last_child._end if self._may_become_job and self._last_child else None
-        if last and last.status == end.status:
+        child = self._last_child if self._may_become_job else None
+        if child and (last := child._end) and last.status == end.status:
+            # No other answer is passed on: `grep -q END f || exit 1` would look the same.
+            self._counts = child._counts
             source = last.passed_on_from or last.name
-            end = end._replace(passed_on_from=source, is_answer=last.is_answer)
+            end = end._replace(passed_on_from=source, is_answer=last.is_answer and self._counts)
         elif self._asks and end.status == 1:
             end = end._replace(is_answer=True)
         self._end = end
@@ -185,7 +194,8 @@ class Process:
 
 
 def _options(pid: int) -> list[bytes]:
-    return proc.read(pid, "cmdline").partition(b"\0--\0")[0].split(b"\0")[1:]
+    words = proc.read(pid, "cmdline").partition(b"\0--\0")[0].split(b"\0")
+    return [word for before, word in pairwise(words) if not TAKES_A_PATTERN.fullmatch(before)]
 
 
 def _is_deaf(status: proc.Status) -> bool:

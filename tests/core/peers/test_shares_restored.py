@@ -2,12 +2,12 @@
 
 import pytest
 
-from carousel.core.catalog.records import RestoredFromBackup
+from carousel.core.catalog.records import CapSet, RestoredFromBackup
 from carousel.protocol.base import first_id
 from carousel.protocol.commands import ChangeNode, SetCap
-from carousel.protocol.storage import Copy, Sharing, StorageHello
+from carousel.protocol.storage import Copy, StorageHello
 from tests.support.node_faults import bring_back
-from tests.support.restores import restore, roomy_site
+from tests.support.restores import last_orders, restore, roomy_site
 from tests.support.scheduler import Site, each, tidy
 from tests.support.tight_sites import shares
 
@@ -74,18 +74,20 @@ def test_the_room_of_a_node_that_the_backup_lacks_is_not_lent():
 
 
 @pytest.mark.parametrize("lowered", ["since the backup", "and raised before it"])
-def test_a_restore_keeps_a_lower_cap_only_if_the_nodes_heard_of_it_later(lowered):
+def test_a_restore_keeps_a_cap_that_was_lowered_later_though_the_buffer_was_full(lowered):
     site = roomy_site()
-    cap_bytes, edition = site.cap_bytes, first_id(2)
-    site.catalog.site.sharing_edition = edition
-    site.catalog.apply(RestoredFromBackup(site.now, first_id(4), holds=True))
+    site.submit("reco", each(range(120)), seconds=10**6)
+    site.wait(5_000)
+    cap_bytes = site.cap_bytes
+    site.command(SetCap(cap_bytes=cap_bytes // 4))
+    told = last_orders(site)
+    assert all(it.sharing.total_bytes > cap_bytes // 4 for it in told.values())
+    is_later = lowered == "since the backup"
+    site.catalog.site.cap = None if is_later else CapSet(site.now, cap_bytes, cap_bytes)
+    site.catalog.apply(RestoredFromBackup(site.now, first_id(9), holds=True))
     site.fail_over()
-    told = Sharing(cap_bytes // 2, (), edition + (lowered == "since the backup"))
     for _, hello in site.nodes.wire.sent:
         if isinstance(hello, StorageHello):
-            hello.last_share_bytes, hello.last_sharing = cap_bytes // 8, told
+            hello.last_share_bytes, hello.last_sharing = hello.share_bytes, told[hello.name].sharing
     site.wait(1_000)
-    assert sum(shares(site)) == (20 if lowered == "since the backup" else 40)
-    site.command(SetCap(cap_bytes=cap_bytes))
-    site.wait(100)
-    assert sum(shares(site)) == 40
+    assert site.engine.context.settings.cap_bytes == cap_bytes // (4 if is_later else 1)

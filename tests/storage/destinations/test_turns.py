@@ -3,8 +3,11 @@
 import asyncio
 import threading
 
+import pytest
+
 from carousel.common.threads import Threads
-from carousel.storage.destinations import Exporter, turns
+from carousel.errors import Unavailable
+from carousel.storage.destinations import Exporter, mounts, turns
 from tests.support import exports
 from tests.support.exports import SMALL, arrived, deliver, delivery_item
 from tests.support.sites import until
@@ -45,3 +48,15 @@ async def test_an_order_for_which_no_thread_starts_fails_alone(rig, tmp_path, mo
         meanwhile.setattr(Threads, "started", short)
         assert "new thread" in (await deliver(rig, tmp_path / "out", item)).outage
     assert arrived(await deliver(rig, tmp_path / "out", item)) == [1]
+
+
+async def test_a_mount_that_replaces_a_hung_one_has_turns_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.setattr(turns, "MAX_AT_WORK", 1)
+    monkeypatch.setattr(turns, "MAX_WAITING", 0)
+    monkeypatch.setattr(mounts, "MOUNTED", listing := tmp_path / "mountinfo")
+    listing.write_text("1 0 0:1 / /\n7 1 0:2 / /share\n")
+    async with (node := turns.Turns()).turn(["/share/a"]):
+        with pytest.raises(Unavailable, match="/share"):
+            await node.turn(["/share/b"]).__aenter__()
+        listing.write_text("1 0 0:1 / /\n8 1 0:3 / /share\n")
+        await node.turn(["/share/b"]).__aenter__()

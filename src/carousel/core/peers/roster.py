@@ -103,10 +103,9 @@ class Roster:
         context.record(
             r.ShareChanged(context.now, facts.id, *told, restarted=not hello.share_bytes)
         )
-        backups = context.catalog.site.cap_in_doubt_after
-        is_later = backups is not None and sharing.edition > backups
-        if is_later and 0 < sharing.total_bytes < context.settings.cap_bytes:  # promise 3
-            context.record(r.CapSet(context.now, sharing.total_bytes, sharing.total_bytes))
+        (set_at, cap_bytes), known = sharing.cap, context.catalog.site.cap
+        if set_at > (known.at if known else 0) and cap_bytes < context.settings.cap_bytes:
+            context.record(r.CapSet(set_at, cap_bytes, sharing.total_bytes))  # promise 3
 
     def _enrol(self, names: Iterable[str]) -> None:
         """Nodes that a backup lacks count as written off, so that they are waited for, shown and

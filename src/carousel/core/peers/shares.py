@@ -43,7 +43,8 @@ def sharing(settings: Settings, catalog: Catalog) -> Sharing:
     held_bytes = sum([node.share_bytes for node in site.nodes if node.share_known])
     names = sorted(settings.storage_nodes.keys() | catalog.node_ids.keys())
     total_bytes = max(settings.cap_bytes, site.learned_total_bytes, held_bytes)
-    return Sharing(total_bytes, tuple(names), site.sharing_edition)
+    cap = (site.cap.at, site.cap.cap_bytes) if site.cap else (0, 0)
+    return Sharing(total_bytes, tuple(names), site.sharing_edition, cap)
 
 
 def unheard_bytes(settings: Settings, catalog: Catalog) -> int:

@@ -14,9 +14,14 @@ def mount_of(folder: Path) -> Path:
     return deepest(folder, _mounted())
 
 
-def mount_named_in(folder: Path) -> Path:
-    """Find the mount point by the path's text alone, which cannot hang."""
-    return next(filter(_mounted().__contains__, (folder, *folder.parents)), Path("/"))
+def mount_named_in(folder: Path) -> str:
+    """Name the mount by the path's text alone, which cannot hang. One that replaces a hung mount
+    at the same point has another name.
+    """
+    fields = map(bytes.split, MOUNTED.read_bytes().splitlines())
+    ids = {_path(it[4]): int(it[0]) for it in fields}
+    point = next(filter(ids.__contains__, (folder, *folder.parents)), Path("/"))
+    return f"{point} (mount {ids.get(point)})"
 
 
 def bare_mount(folder: Path, known: Iterable[str]) -> Path | None:

@@ -39,5 +39,5 @@ class Turns:
 
 def _server_of(url: str) -> str:
     if folder := destination.folder_of(url):
-        return str(mounts.mount_named_in(folder))
+        return mounts.mount_named_in(folder)
     return urlsplit(url)._replace(path="").geturl()
