@@ -1,6 +1,5 @@
 """A campaign's manifest and remainder as files, written a batch at a time."""
 
-import re
 import shutil
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -11,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from carousel.common import files
-from carousel.core.catalog.bulk import DATASET, FIELD
+from carousel.core.catalog.bulk import DATASET, FIELD, INPUTS_BEFORE
 from carousel.errors import BadInput
 from carousel.inputs.listings import as_line
 from carousel.inputs.tables import TRIMMED
@@ -21,6 +20,7 @@ FORMATS = (".csv", ".parquet")
 LINES = ".jsonl"  # of the manifests at a destination
 LIST_FORMATS = (*FORMATS, ".txt")
 _FORMULA = r"^([=+\-@\t\r])"  # what a spreadsheet would run
+_NUMBER = r"^-[0-9]*\.?[0-9]+([eE][+-]?[0-9]+)?$"  # which it only reads
 
 Frame = TypeVar("Frame", pl.DataFrame, pl.LazyFrame)
 
@@ -87,6 +87,7 @@ def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int
             names = pl.DataFrame(skipped)
             tasks += names.height
             if "inputs" in names.columns:
+                names = names.with_columns(pl.col("inputs").list.len().alias(INPUTS_BEFORE))
                 yield names.rename({"inputs": "file"}).explode("file")
             else:  # stored with no more than the unknown names
                 yield names.select(task="skipped:" + pl.col("name"), file="name")
@@ -138,8 +139,10 @@ def _fit_for_csv(table: Frame) -> Frame:
         (_FORMULA, "a spreadsheet would take {!r} for a formula"),
         (TRIMMED, "{!r} would be read back without the spaces round it"),
     ):
-        unfit = pl.any_horizontal(pl.col(pl.String).str.contains(odd))
-        for row in table.lazy().filter(unfit).head(1).collect().rows():
-            name = next(cell for cell in row if isinstance(cell, str) and re.search(odd, cell))
+        texts = pl.col(pl.String)
+        unfit = pl.coalesce(
+            pl.when(texts.str.contains(odd) & ~texts.str.contains(_NUMBER)).then(texts)
+        )
+        for (name,) in table.lazy().select(unfit).drop_nulls().head(1).collect().rows():
             raise BadInput(f"{fate.format(name)}: write the table as .parquet")
     return table
