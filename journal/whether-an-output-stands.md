@@ -36,5 +36,4 @@ The review compares, and does not mark. So the same code raises a flaw, clears i
 
 ## Still open
 
-- The manifests at a destination go on listing an output that became outdated after its delivery. They have no event for that, and `superseded` would be untrue.
 - What a restore has forgotten concerns whole campaigns, and is a hold of its own.

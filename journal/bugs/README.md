@@ -1170,6 +1170,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [amended-file-in-a-sent-folder](amended-file-in-a-sent-folder.md) | `amend --send lib/scale.py` left the old code running |
 | [status-derives-flaws-for-each-row](status-derives-flaws-for-each-row.md) | `status` during a large redo stopped all commits |
 | [second-scan-ends-a-change](second-scan-ends-a-change.md) | A second scan made outdated outputs good again |
+| [manifests-list-outdated-outputs](manifests-list-outdated-outputs.md) | A destination's manifests went on calling an output valid after it had become outdated |
 | [correcting-a-shared-file-stops-commits](correcting-a-shared-file-stops-commits.md) | `inventory correct` of a file that millions of tasks share stopped all commits |
 | [groups-gave-wrong-results](groups-gave-wrong-results.md) | Datasets, groups, inputs and patterns gave wrong results with exit 0 |
 | [shared-input-writable-once](shared-input-writable-once.md) | A shared input was writable only for a worker's first task |

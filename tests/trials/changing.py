@@ -53,8 +53,8 @@ class ChangingTrial(Trial):
             return
         engine = council.leader.engine
         status = site_status(engine)
-        for row in status.campaigns:  # outdated outputs are delivered only once they are accepted
-            if row.outdated and row.undelivered:
+        for row in status.campaigns:  # outdated outputs stand at a destination only once accepted
+            if row.outdated and (row.undelivered or row.delivered):
                 self.checker.seen["acceptances"] += 1
                 self._command(council, ChangeCampaign(campaign=row.name, verb="accept_outdated"))
         for alarm in status.alarm_details:

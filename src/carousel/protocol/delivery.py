@@ -16,7 +16,7 @@ REPLACES = (
 )
 
 # `forgotten`: a restore has lost its commit. `collected` is the tombstone, and is final.
-Event = Literal["delivered", "superseded", "collected", "forgotten", "reinstated"]
+Event = Literal["delivered", "superseded", "collected", "forgotten", "reinstated", "outdated"]
 LOOKS_AT_ONCE = 16  # the files of a FindOutputs that a node reads side by side
 
 

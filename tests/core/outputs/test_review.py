@@ -18,7 +18,6 @@ from carousel.errors import Conflict
 from carousel.protocol import commands as c
 from carousel.protocol.base import NO_CHECKSUM
 from tests.support.deliveries import OWN, URL, Moving
-from tests.support.expected_failures import known, need
 from tests.support.productions import Works
 
 SUMS = c.Destination(url=f"{URL}-sums", path=OWN)
@@ -51,6 +50,9 @@ class Production(Moving):
     def scan(self, differing=(), matching=()) -> None:
         found = np.array(differing, np.int32), np.array(matching, np.int32)
         self._answer(self._ask(self.engine.add_files, None, None, None, found))
+
+    def listed(self) -> list[int]:
+        return [len(self.places[url].standing()) for url in (URL, SUMS.url)]
 
     def figures(self, name: str) -> list[int]:
         return [getattr(self.status(it), name) for it in ("reco", "pairs", "total")]
@@ -178,18 +180,41 @@ def test_causes_come_and_go_at_any_time(seed):
             case 4:
                 site.restart()
     site.settle()
+    site.wait(500)
+    for name, url in ("reco", URL), ("total", SUMS.url):
+        member = site.catalog.campaign(name)
+        good = standing.stands(site.catalog, member, np.arange(member.tasks.count))
+        assert site.places[url].standing() == set(member.attempt[good].tolist())
     site.command(c.ChangeCampaign(campaign="reco", verb="accept_outdated"))
     site.wait(500)
+    assert site.listed() == [12, 1]
     assert site.figures("delivered") == [12, 0, 1] and site.figures("ending") == ["complete"] * 3
 
 
-@known("journal/whether-an-output-stands.md")
-def test_the_manifests_no_longer_list_a_delivered_output_that_has_become_outdated():
+@pytest.mark.parametrize("cure", ["accept", "redo"])
+def test_the_manifests_no_longer_list_a_delivered_output_that_has_become_outdated(cure):
     (site := Production()).settle()
     site.correct(0)
     site.wait(2_000)
-    need(site.status("total").outdated)
-    assert not site.places[SUMS.url].standing()
+    assert site.listed() == [3, 0]
+    if cure == "accept":
+        site.command(c.ChangeCampaign(campaign="reco", verb="accept_outdated"))
+    else:
+        site.redo("reco", [0])
+    site.wait(2_000)
+    assert site.listed() == [4, 1]
+
+
+def test_a_later_leader_tells_the_manifests_of_a_campaign_that_had_long_ended():
+    site = Moving()
+    site.wait(2_000)
+    site.dead.add(URL)
+    Production.correct(site, 0)
+    site.wait(2_000)
+    site.restart()
+    site.dead.clear()
+    site.wait(2_000)
+    assert len(site.places[URL].standing()) == 3
 
 
 @pytest.mark.parametrize("failover", [False, True])

@@ -15,6 +15,7 @@ from carousel.core.outputs.replicas.needs import Tasks
 from carousel.protocol.delivery import Entry
 
 _STANDING = ("delivered", "reinstated")
+_RETRACTING = ("superseded", "forgotten", "outdated")
 
 
 def take_in(
@@ -47,7 +48,7 @@ def _flag(context: Context, member: Campaign, entries: list[Entry]) -> None:
     record_listed(context, member, entries)
     for kind, tasks, flags in (
         (r.OutputsUnflagged, _tasks(lasts, *_STANDING), TaskFlag.RETRACTED),
-        (r.OutputsFlagged, _tasks(lasts, "superseded", "forgotten"), TaskFlag.RETRACTED),
+        (r.OutputsFlagged, _tasks(lasts, *_RETRACTING), TaskFlag.RETRACTED),
         (r.OutputsFlagged, doomed, TaskFlag.RETRACTED | TaskFlag.DOOMED),
     ):
         if len(tasks):

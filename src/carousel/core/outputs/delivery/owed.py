@@ -7,7 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.records import TaskFlag, TaskState
+from carousel.core.catalog.records import Flaw, TaskFlag, TaskState
+from carousel.core.catalog.standing import flaws
 from carousel.core.catalog.state import COMMITTED
 from carousel.protocol.commands import Destination
 from carousel.protocol.delivery import REPLACES
@@ -101,6 +102,11 @@ def had_replacing_redo(root: Campaign) -> bool:
     return any(there.replace_superseded for it in root.family for there in it.destinations)
 
 
+def is_outdated(campaign: Campaign, rows: Rows) -> Mask:
+    """Tell which of these committed outputs stem from a file that has changed since."""
+    return np.asarray(flaws(campaign, rows) & np.uint8(Flaw.OUTDATED) > 0)
+
+
 def untold(campaign: Campaign, rows: Rows) -> Mask:
     """Tell which of these outputs the manifests are behind on."""
     state, retracted = campaign.state[rows], flagged(campaign, rows, TaskFlag.RETRACTED)
@@ -108,6 +114,10 @@ def untold(campaign: Campaign, rows: Rows) -> Mask:
     away = flagged(campaign, rows, TaskFlag.ONCE_DELIVERED) | (not early_templates(campaign)[0])
     unlisted &= ~(away & flagged(campaign, rows, TaskFlag.DROPPED))
     arrived = flagged(campaign, rows, TaskFlag.DELIVERED | TaskFlag.LISTED)
-    standing = (state == COMMITTED) & ~doomed & (retracted & arrived | unlisted)
+    stale = retracted & arrived
+    if Flaw.OUTDATED in campaign.facts.flaws:
+        listed = flagged(campaign, rows, TaskFlag.LISTED)
+        stale = np.where(is_outdated(campaign, rows), listed & ~retracted, stale)
+    standing = (state == COMMITTED) & ~doomed & (stale | unlisted)
     due = ~retracted | to_collect(campaign, rows)
     return np.asarray(standing | ((state == TaskState.SUPERSEDED) & due))

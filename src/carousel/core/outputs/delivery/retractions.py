@@ -35,6 +35,7 @@ from carousel.core.outputs.delivery.owed import (
     flagged,
     had_replacing_redo,
     has_returned,
+    is_outdated,
     to_collect,
     untold,
 )
@@ -100,6 +101,10 @@ class RetractionWorker:
             self.look_again()
         elif isinstance(record, r.TasksChanged) and record.state == r.TaskState.SUPERSEDED:
             self.look_again()
+        elif isinstance(record, r.OutputsFlagged) and record.flags & TaskFlag.LISTED:
+            tasks = r.unpack(record.tasks)
+            if is_outdated(self._campaign, tasks).any():  # since they were sent
+                self.look_again()
 
     def look_again(self) -> None:
         self._cursor = 0
@@ -185,6 +190,8 @@ class RetractionWorker:
         if self._closed:
             return
         campaign, edition = self._campaign, context.catalog.site.files_edition
+        due = untold(campaign, np.array([it.task for it in commits], np.int64))
+        commits = list(compress(commits, due))  # an owner may have accepted some meanwhile
         entries = list(
             map(
                 self._entry,
@@ -309,6 +316,8 @@ class RetractionWorker:
         campaign, task = self._campaign, delivery_item.key.task
         flags = int(campaign.flags[task])
         if campaign.state_at[task] == COMMITTED:
+            if flags & TaskFlag.LISTED and self._is_outdated(task):
+                return delivery_items.entry("outdated", delivery_item)
             if flags & TaskFlag.RETRACTED:
                 return delivery_items.entry("reinstated", delivery_item)
             templates = self._early if flags & TaskFlag.DROPPED else [self._template]
@@ -324,8 +333,12 @@ class RetractionWorker:
     def _holds(self, entry: Entry) -> bool:
         if _is_tombstone(entry) and not int(self._campaign.flags[entry.task_id]) & TaskFlag.DOOMED:
             return False
-        stands = self._campaign.state_at[entry.task_id] == COMMITTED
-        return not self._closed and stands == (entry.event in ("delivered", "reinstated"))
+        is_committed = self._campaign.state_at[entry.task_id] == COMMITTED
+        says_so = entry.event in ("delivered", "reinstated", "outdated")
+        return not self._closed and is_committed == says_so
+
+    def _is_outdated(self, task: int) -> bool:
+        return bool(is_outdated(self._campaign, slice(task, task + 1))[0])
 
     def _posted(self, entries: list[Entry]) -> None:
         self._rested()
@@ -335,7 +348,11 @@ class RetractionWorker:
         self._record(r.OutputsUnflagged, TaskFlag.RETRACTED, entries, "reinstated")
         if not self._closed:
             record_listed(self._context, self._campaign, entries)
-        self._record(r.OutputsFlagged, TaskFlag.RETRACTED, entries, "superseded", "collected")
+        # One that a redo has taken meanwhile has yet to be called superseded.
+        told = [it for it in entries if it.event != "outdated" or self._holds(it)]
+        self._record(
+            r.OutputsFlagged, TaskFlag.RETRACTED, told, "superseded", "collected", "outdated"
+        )
         if entries:  # or else the hold serves the next try, which spares a second read-back
             self._hand_over(list(filter(_is_tombstone, entries)), whole=True)
 
