@@ -18,6 +18,7 @@ from carousel.errors import Conflict
 from carousel.protocol import commands as c
 from carousel.protocol.base import NO_CHECKSUM
 from tests.support.deliveries import OWN, URL, Moving
+from tests.support.expected_failures import known, need
 from tests.support.productions import Works
 
 SUMS = c.Destination(url=f"{URL}-sums", path=OWN)
@@ -41,9 +42,9 @@ class Production(Moving):
                 member = self.catalog.campaigns[it.campaign]
                 assert not standing.flaws(member, r.unpack(it.tasks)).any()
 
-    def correct(self, file: int) -> None:
+    def correct(self, file: int, retired: bool = False) -> None:
         rows = self._blobs["inventory"].take([file]).append_column("id", pa.array([file], "int32"))
-        rows = rows.append_column("retired", pa.array([False]))
+        rows = rows.append_column("retired", pa.array([retired]))
         self._blobs[blob := f"correction {len(self._blobs)}"] = rows
         self._answer(self._ask(self.engine.add_files, None, None, (blob, FileBatch(rows))))
 
@@ -230,3 +231,13 @@ def test_a_correction_of_a_file_that_many_tasks_share_queues_their_campaign_agai
     site.settle()
     assert not any(isinstance(it, r.TasksChanged) for batch in site.batches for it in batch)
     assert (site.status("reco").committed, site.status("reco").outdated) == (40, before)
+
+
+@known("journal/bugs/correcting-a-shared-file-stops-commits.md")
+def test_retiring_a_file_abandons_its_many_readers_in_portions():
+    site = Works(41, portions=Portions(files=4, pairs=4))
+    site.head("reco", [[task, 40] for task in range(40)])
+    Production.correct(site, 40, retired=True)
+    records = (it for batch in site.batches for it in batch if isinstance(it, r.TasksChanged))
+    need(sizes := [len(r.unpack(it.tasks)) for it in records])
+    assert max(sizes) < 40

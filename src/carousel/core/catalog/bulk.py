@@ -332,6 +332,19 @@ class TaskBatch:
             rows = np.searchsorted(self.offsets, rows, "right") - 1
         return rows.astype(np.int32)
 
+    def inputs_where(self, chosen: NDArray[np.bool_]) -> NDArray[np.int32]:
+        """The inputs of the chosen tasks. It goes by parts, since fresh memory costs the most."""
+        if self.single:
+            return self.inputs[chosen]
+        found, end = np.empty_like(self.inputs), 0
+        for first in range(0, self.count, SEARCHED_INPUTS):
+            offsets = self.offsets[first : first + SEARCHED_INPUTS + 1]
+            part = self.inputs[offsets[0] : offsets[-1]]
+            if not (its := chosen[first : first + SEARCHED_INPUTS]).all():
+                part = part[np.repeat(its, np.diff(offsets))]
+            found[end : (end := end + len(part))] = part
+        return found[:end]
+
     def inputs_of(self, tasks: NDArray[Any]) -> NDArray[np.int32]:
         """The inputs of these tasks, one task's after another's."""
         if self.single:

@@ -484,10 +484,7 @@ class Campaign:
             return self.tasks.inputs_of(tasks[self.state[tasks] <= LAST_CLAIMING])
         if sum(self.facts.counts[: LAST_CLAIMING + 1]) == self.tasks.count:
             return self.tasks.inputs
-        claiming = self.state <= LAST_CLAIMING
-        if not self.single:
-            claiming = np.repeat(claiming, np.diff(self.tasks.offsets))
-        return self.tasks.inputs[claiming]
+        return self.tasks.inputs_where(self.state <= LAST_CLAIMING)
 
     def touch(self, tasks: NDArray[Any]) -> None:
         self._delivered_and_valid = None

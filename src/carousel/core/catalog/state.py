@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator, Sequence
 from difflib import get_close_matches
-from itertools import islice
+from itertools import chain, islice
 from typing import Any, TypeVar, cast, get_args
 
 import numpy as np
@@ -168,7 +168,7 @@ class Catalog:
         if type(record) is r.Failed:
             return {failure.campaign for failure in record.failures}
         if isinstance(record, r.FilesCorrected):
-            return [it.id for it, _, _ in self.reading(self._resized_by(record)[0])]
+            return list(self._parts_reading(self._resized_by(record)[0]))
         if isinstance(record, r.SupersededCounted):
             return record.output_bytes
         if isinstance(record, r.RestoredFromBackup):
@@ -330,15 +330,25 @@ class Catalog:
         self.site.end_edition()
         self.site.corrected_floor = record.floor
         self.site.forget_differing(np.asarray(batch.ids)[batch.rewritten])
-        for campaign, tasks, files in self.reading(resized):
-            state, facts = campaign.state[tasks], campaign.facts
-            more_bytes = growth[resized.searchsorted(files)]
-            facts.input_bytes += int(more_bytes.sum())
-            facts.committed_input_bytes += int(more_bytes[state >= COMMITTED].sum())
-            facts.superseded_input_bytes += int(more_bytes[state > COMMITTED].sum())
-            if withdrawn := facts.flaws.get(r.Flaw.WITHDRAWN):
-                withdrawn.input_bytes += int(more_bytes[bits_at(withdrawn.bits, tasks)].sum())
+        for number, parts in self._parts_reading(resized).items():
+            campaign = self.campaigns[number]
+            for tasks, files in parts:
+                state, facts = campaign.state[tasks], campaign.facts
+                more_bytes = growth[resized.searchsorted(files)]
+                facts.input_bytes += int(more_bytes.sum())
+                facts.committed_input_bytes += int(more_bytes[state >= COMMITTED].sum())
+                facts.superseded_input_bytes += int(more_bytes[state > COMMITTED].sum())
+                if withdrawn := facts.flaws.get(r.Flaw.WITHDRAWN):
+                    withdrawn.input_bytes += int(more_bytes[bits_at(withdrawn.bits, tasks)].sum())
         self.site.inventory.append(record)
+
+    def _parts_reading(self, files: Ints) -> dict[int, Iterator[tuple[Ints, Ints]]]:
+        """Give what `reading` does, by campaign, and search only as far as the parts are taken."""
+        found: dict[int, Iterator[tuple[Ints, Ints]]] = {}
+        for number in self.sealing.may_read(files) if len(files) else ():
+            if first := next(parts := self.campaigns[number].tasks.reading_in_parts(files), None):
+                found[number] = chain([first], parts)
+        return found
 
     def _task_list(self, blob: str) -> TaskBatch:
         tasks = self._attached.pop(blob)
@@ -449,12 +459,13 @@ class Catalog:
 
     def _unclaim(self, inputs: NDArray[np.int32]) -> Unclaimed:
         claims = self.files.claims
-        np.subtract.at(claims, inputs, np.int32(1))
         if len(inputs) <= PART_ROWS:  # not worth a pass over the inventory
+            np.subtract.at(claims, inputs, np.int32(1))
             return np.unique(inputs[claims[inputs] == 0])
-        unclaimed = np.zeros(len(claims), np.bool_)
-        unclaimed[inputs[claims[inputs] == 0]] = True
-        return np.flatnonzero(unclaimed).astype(np.int32)
+        was_claimed = claims != 0
+        for part in parts_of(inputs):
+            np.subtract.at(claims, part, np.int32(1))
+        return np.asarray(np.arange(len(claims), dtype=np.int32)[was_claimed & (claims == 0)])
 
     def _phase_changed(self, record: r.PhaseChanged) -> Unclaimed | None:
         campaign = self.campaigns[record.campaign]
