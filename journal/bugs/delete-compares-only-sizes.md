@@ -28,6 +28,8 @@ A standing order delivers such an output again, finds the damaged file in its wa
 | Send each order to a holder | The 500 outputs of an order lie on many pairs of nodes. Any node may read any other's outputs |
 | Use a disk site's checksum too | A site stores it at the upload, so it does not show rot |
 
+**What the first try missed.** A sealed campaign's verifier counted as idle while it rested for a recall. It was let go, and its successor asked the site again at once, without end.
+
 **Cost.** These removals now read what they remove once more, through one node for each campaign, 16 files at a time. A store that charges for reads charges for that. Not measured.
 An object store that has moved a file to a class which cannot be read leaves it unseen.
 

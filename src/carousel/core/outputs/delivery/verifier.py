@@ -66,7 +66,7 @@ class DeliveryVerifier:
 
     @property
     def idle(self) -> bool:
-        return self.runner.free and not (self._waiting or self._round)
+        return self.runner.free and not (self._waiting or self._round or self._reading)
 
     @property
     def outage(self) -> str:
