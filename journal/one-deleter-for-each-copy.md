@@ -55,6 +55,27 @@ Each read costs one more `stat`. Entries from `81d249f5` have no inode, so a sec
 A file that gives I/O errors on every node is no longer recalled anew while it is claimed. Its tasks are held.
 A release that cannot be killed still keeps its batch. Neither Lustre nor HPSS was met.
 
+### Four guesses that passed for facts
+
+A model tester then broke four of those rules. Each had acted on something that the list could only guess.
+
+| the guess | what is asked now | what was rejected |
+| --- | --- | --- |
+| a listed file was fetched by this cluster | Whether a request has found it online since its last recall began. The entry's name records that | Keeping it in memory: a standby would fetch a lost node's files again |
+| equal inode numbers mean one file | The disk, for both paths, at the moment of the decision | Storing the device too: its number differs between machines, and an inode's number is used again |
+| a file whose poll fails takes room | Its blocks, once its polls have failed for a minute. A file that has come is released at once, since no recall is under way | Dropping the entry after a minute: a late file would stay for good. A new word for "lost": sites' own scripts would not print it |
+| a call of 30 s hangs on one file | Up to eight later calls, for one file each. The call hangs if one of them ends first | A longer timeout: it moves the cliff, and delays the neighbours of a hung file. Learning the site's pace: the first lesson costs three killed calls |
+
+The first version of the probes failed its own test. A killed call had already released the sound files, so the next call named only hung ones, and no probe ended. The sound files' entries waited for it.
+Entries that need no release now leave before the call. Files also wait outside a full lane, so a slow site gets larger calls. Only a failed call moves a file to a smaller lane: a failed poll once did too.
+
+Costs:
+- Each recall renames its entry once more. That was not measured.
+- An entry of `81d249f5` has no mark, so hpss.sh fetches its file again if its node is lost.
+- The cap can be passed by a file whose polls fail for over a minute and which then comes. It counts again at its next poll, and is released. The list cannot tell it from a lost file, and the other choice stops all work.
+- Each capful of lost files holds up other reads for up to 90 s, also after a restart.
+- A call in which every probed file hangs keeps its place for three minutes, or five in the second lane. Its alarm comes only then.
+
 ### A task's way to the archive
 
 An `in_place` input is a symbolic link under a read-only mount. A program that `srun` starts sees only the link.

@@ -1198,6 +1198,11 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [unmounted-node-releases-sound-files](unmounted-node-releases-sound-files.md) | One node lacked the site's mount, and sound, claimed files were released |
 | [hard-link-releases-claimed-file](hard-link-releases-claimed-file.md) | A file was released under a task that read it by another name |
 | [hung-release-keeps-other-files](hung-release-keeps-other-files.md) | One hung release kept the rest of its batch online for over five minutes |
+| [hpss-takes-a-stale-leftover](hpss-takes-a-stale-leftover.md) | After one failed `hsi`, a task committed on a leftover copy of a rewritten file |
+| [failed-recalls-fill-the-cap](failed-recalls-fill-the-cap.md) | Files that the site had lost filled the cap for six hours, and sound campaigns stopped |
+| [two-file-systems-share-inodes](two-file-systems-share-inodes.md) | With two file systems under the root, files left the list and stayed online |
+| [slow-release-drains-one-by-one](slow-release-drains-one-by-one.md) | A site that needed 35 s for any release got its files one in each call |
+| [move-pushes-out-a-mirror-and-fails](move-pushes-out-a-mirror-and-fails.md) | A copy that moved pushed out a spare mirror, and then failed |
 | [library-check-removes-claimed-file](library-check-removes-claimed-file.md) | `library check` removed a file from under its task |
 | [hpss-reads-lost-nodes-files-again](hpss-reads-lost-nodes-files-again.md) | With hpss.sh, a lost node's files were fetched again, and replaced under their tasks |
 | [library-reads-lost-nodes-files-again](library-reads-lost-nodes-files-again.md) | The simulated library read a lost node's files from tape, though they were online |

@@ -67,6 +67,15 @@ async def test_a_mirror_makes_way_for_a_copy_before_that_begins(rig):
     assert [path.name[:2] for path in rig.buffer_files("s2")] == ["3-"]
 
 
+async def test_a_copy_that_moves_takes_the_room_of_the_mirror_that_it_pushes_out(rig):
+    rig.send(m.SetShare(len(DATA)), "s2")
+    await rig.barrier("s2")
+    await rig.tape.deliver(read_of(3, DATA), DATA)
+    rig.send(TakeCopy(4, 103, len(DATA), MIRROR.adler32, "s1", 3), "s2")
+    await until(lambda: any(row[2] == 4 for row in rig.events("staged")))
+    assert not held(rig)
+
+
 @pytest.mark.parametrize("order", [Mirrors([]), m.SetShare(1)], ids=["unwanted", "lower share"])
 async def test_a_mirror_goes(rig, order):
     rig.send(order, "s2")

@@ -21,6 +21,7 @@ class Rig:
     def __init__(self, root):
         self.root, self.needed, self.sweeps = root, set(), 0
         self.online_inodes, self.failing, self.hanging = set(), set(), set()
+        self.delay_s, self.released = 0, []
         self.list = OnlineList(root / FOLDER / "id", "tape", self, self._ask, lambda: True)
 
     def _ask(self, message):
@@ -44,6 +45,8 @@ class Rig:
         return {path: News(state(path)) for path in paths}
 
     async def release(self, request, paths):
+        await asyncio.sleep(self.delay_s)
+        self.released.append(paths)
         for path in paths:
             if path in self.hanging:
                 await asyncio.Event().wait()
@@ -56,9 +59,9 @@ class Rig:
         paths = map(str, self.root.iterdir())
         return sorted(it for it in paths if online_files._key_of(it) in self.list._entries)
 
-    async def read(self, file, failure=None, edition=0, comes=True):
+    async def read(self, file, failure=None, edition=0, comes=True, size=1):
         (path := self.root / str(file)).touch()
-        path, read = str(path), Read(file, file, 1, 1, "s1", "", edition)
+        path, read = str(path), Read(file, file, size, 1, "s1", "", edition)
         self.needed.add(file)
         await until(lambda: self.list.admits([(path, read)]))
         self.list.reserve(path, read)
@@ -103,7 +106,7 @@ async def test_a_file_whose_poll_fails_stays_listed_until_it_has_come_and_gone(t
 
 async def test_the_alarm_about_a_file_ends_once_it_is_pinned_again(tmp_path):
     async with running(Rig(tmp_path)) as rig:
-        rig.failing.add(await rig.read(1))
+        rig.failing.add(await rig.read(1, "media", comes=False))
         rig.needed.clear()
         await until(rig.list.obstacles)
         await rig.read(1)
@@ -150,16 +153,88 @@ async def test_only_the_last_name_of_a_file_releases_it(tmp_path, fails_over):
         assert not rig.is_online(second)
 
 
-async def test_a_release_that_hangs_keeps_no_other_file(tmp_path, monkeypatch):
-    lanes = online_files.LANES
-    worst_s = sum(lane.patience_s + online_files.Backoff(1, 30).after(9) for lane in lanes[:-1])
-    assert worst_s < 300
-    monkeypatch.setattr(
-        online_files, "LANES", [it._replace(patience_s=0.2) for it in lanes[:-1]] + [lanes[-1]]
-    )
+async def test_files_that_never_come_give_their_room_to_others_and_stay_listed(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(online_files, "RESERVED_S", 0)
+    async with running(Rig(tmp_path)) as rig:
+        rig.failing.add(lost := await rig.read(1, "media", comes=False, size=1_000))
+        rig.needed.clear()
+        sound = await rig.read(2, size=600)
+        assert rig.listed() == [lost, sound]
+        assert not rig.list.admits([(lost, Read(1, 1, 1_000, 1, "s1", "", 0))])
+        rig.online_inodes.add(os.stat(lost).st_ino)
+        rig.failing.clear()
+        await until(lambda: rig.listed() == [sound])
+        assert not rig.is_online(lost) and rig.list._used_bytes == 600
+
+
+@pytest.mark.parametrize("reserved_s, on_disk", [(3_600, 0), (0, 1_000)])
+async def test_a_file_whose_poll_fails_keeps_its_room(tmp_path, monkeypatch, reserved_s, on_disk):
+    monkeypatch.setattr(online_files, "RESERVED_S", reserved_s)
+    (tmp_path / "1").write_bytes(os.urandom(on_disk))
+    async with running(Rig(tmp_path)) as rig:
+        rig.failing.add(await rig.read(1, "media", comes=False, size=1_000))
+        rig.needed.clear()
+        await until(rig.list.obstacles)
+        assert rig.list._used_bytes == 1_000
+
+
+async def test_a_file_that_has_come_is_released_though_its_poll_fails(tmp_path):
+    async with running(Rig(tmp_path)) as rig:
+        rig.failing.add(path := await rig.read(1))
+        rig.needed.clear()
+        await until(lambda: not rig.listed())
+        assert not rig.is_online(path)
+
+
+@pytest.mark.parametrize("failure, has_come", [("media", False), ("node", True), (None, True)])
+async def test_a_listed_file_is_ours_only_once_it_has_come(tmp_path, failure, has_come):
+    async with running(rig := Rig(tmp_path)):
+        path = await rig.read(1, failure)
+        await rig.settle()
+        assert rig.list.has(path) == has_come
+    async with running(standby := Rig(tmp_path)):
+        standby.needed.add(1)
+        await until(standby.listed)
+        assert standby.list.has(path) == has_come
+        await standby.read(1, "media")  # it is offline at this site, and its recall fails
+        assert not standby.list.has(path)
+
+
+async def test_files_with_one_inode_number_are_each_released(tmp_path, monkeypatch):
+    monkeypatch.setattr(online_files, "_inode_of", lambda _: 7)
+    async with running(Rig(tmp_path)) as rig:
+        first, second = await rig.read(1), await rig.read(2)
+        rig.needed.remove(1)
+        await until(lambda: first not in rig.listed())
+        assert not rig.is_online(first) and rig.is_online(second)
+
+
+def impatient(monkeypatch):
+    lanes = [it._replace(patience_s=0.01) for it in online_files.LANES]
+    monkeypatch.setattr(online_files, "LANES", lanes)
+
+
+async def test_a_slow_site_gets_its_files_in_one_call(tmp_path, monkeypatch):
+    impatient(monkeypatch)
     async with running(Rig(tmp_path)) as rig:
         paths = [await rig.read(file) for file in range(20)]
-        rig.hanging = set(paths[:3])
+        rig.delay_s = 0.1
+        rig.needed.clear()
+        await until(lambda: not rig.listed())
+        assert paths in rig.released and not rig.online_inodes
+
+
+@pytest.mark.parametrize("hung", [slice(3), slice(-3, None)], ids=["first", "last"])
+async def test_a_release_that_hangs_keeps_no_other_file(tmp_path, monkeypatch, hung):
+    lanes = online_files.LANES
+    worst_s = sum(2 * lane.patience_s + online_files.Backoff(1, 30).after(9) for lane in lanes[:-1])
+    assert worst_s < 300
+    impatient(monkeypatch)
+    async with running(Rig(tmp_path)) as rig:
+        paths = [await rig.read(file) for file in range(20)]
+        rig.hanging = set(paths[hung])
         rig.needed.clear()
         await until(lambda: rig.listed() == sorted(rig.hanging))
-        assert not any(map(rig.is_online, paths[3:])) and rig.list.obstacles()
+        assert not any(map(rig.is_online, set(paths) - rig.hanging)) and rig.list.obstacles()

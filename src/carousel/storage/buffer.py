@@ -75,6 +75,10 @@ SURVEY_PAGE_COPIES = 2**18
 _Job = tuple[Entry, bytes | None]  # write these bytes, or else unlink
 
 
+class MakingRoom(Unavailable):
+    """Mirrors are being deleted for this copy, so it is worth offering again soon."""
+
+
 class Buffer:
     is_on_own_disk = True
 
@@ -584,7 +588,7 @@ class Buffer:
             if isinstance(refusal, NoRoom) and entry.copy not in self._mirrors:
                 over_bytes = self.used_bytes + entry.size - self.share_bytes
                 if self._drop_mirrors(over_bytes if over_bytes > 0 else entry.size):
-                    raise Unavailable(f"the storage node is making room for copy {entry.copy}")
+                    raise MakingRoom(f"the storage node is making room for copy {entry.copy}")
             self._note("refused", entry)
             raise refusal
         self._enter(entry)

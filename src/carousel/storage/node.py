@@ -26,6 +26,7 @@ from carousel.protocol.delivery import Order
 from carousel.protocol.room import Mirrors, PromoteMirror, SyncCopies, TakeCopy
 from carousel.protocol.worker import Input
 from carousel.storage import in_use, mounted, port_demux, salvage, scrub, server
+from carousel.storage.buffer import MakingRoom
 from carousel.storage.destinations import Exporter, identity
 from carousel.storage.entry import copy_of
 from carousel.storage.last_share import LastShare
@@ -51,6 +52,7 @@ RETRY_S = 1.0
 SILENCE_POLL_S = 0.05
 SLOW_FAILURE_S = 3.0  # a copy that takes so long to fail ends its order
 EXAMINE = Backoff(0.1, 30)
+ROOM_WAITS, ROOM_PAUSES = 36, Backoff(0.01, 1)  # half a minute, for mirrors to make way for a copy
 RELAPSE_S, MAX_RELAPSES = (
     60.0,
     8,
@@ -319,12 +321,19 @@ class StorageNode:
             await self._client.fetch_into(source, sink)
             return order.size
 
-        try:
+        async def take() -> None:
             if isinstance(self.buffer, PinBuffer):
                 found = await self._client.find(source)
                 await self.buffer.pin(copy_of(order), found.adler32, os.fsdecode(found.path), True)
             else:
                 await self.buffer.receive(copy_of(order), order.adler32, pour)
+
+        try:
+            for earlier in range(ROOM_WAITS):
+                with contextlib.suppress(MakingRoom):
+                    return await take()
+                await asyncio.sleep(ROOM_PAUSES.after(earlier))
+            await take()
         except (CarouselError, mounted.Unreadable) as error:
             log.info("cannot take a copy over", extra={"cause": str(error)})
             self.buffer.delete([order.copy], "lost", unless_whole=True)  # a refusal is news too

@@ -13,18 +13,17 @@ only the last to leave the list releases the file.
 import asyncio
 import contextlib
 import hashlib
-import itertools
 import logging
 import math
 import os
 import re
 import time
 from collections import defaultdict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
 
@@ -38,27 +37,36 @@ from carousel.tape import permits
 from carousel.tape.gateway.adapter import News, NotDone, Refused
 
 log = logging.getLogger(__name__)
+T = TypeVar("T")
 
 FOLDER = ".carousel-online"  # in the root, with a folder for each cluster
 ASK_S, LEAST_ASK_S, ASK_S_PER_FILE = 1.0, 0.05, 1e-5  # the second is for when a read waits
 RELOAD_S = 60.0  # a relieved service may have listed a file at its last moment
-# An entry outlasts polls that fail for so long, since its recall may be under way all the same.
-UNKNOWN_S = 6 * 3_600.0
+# A file that has not come and whose polls fail may be lost, or on its way all the same. For so long
+# it keeps all its room, and for so long its entry, with the room that it takes on the disk.
+RESERVED_S, UNKNOWN_S = 60.0, 6 * 3_600.0
+PROBES = 8  # calls for one file each, at most, beside a call that is slow
 QUIET_CHECKS = 8  # for another service's commands to end, before an alarm
 RELEASE_AGAIN = Backoff(1, 30)
-_NAME = re.compile(r"([0-9a-f]{32})" + r"_(-?\d{1,19})" * 5 + r"(?:_(\d{1,20}))?")
+_NAME = re.compile(r"([0-9a-f]{32})" + r"_(-?\d{1,19})" * 5 + r"(?:_(\d{1,20}))?(_came)?")
 _STILL_COMING = "its recall is no longer wanted, and has been neither served nor cancelled"
 
 
 class _Lane(NamedTuple):
     paths: int  # in one call
     calls: int  # at once
-    patience_s: float
+    patience_s: float  # until a call is probed
+    limit_s: float
 
 
-# By a file's failures so far. One file may fail or hang its call, and must not keep the others
+# By a file's failed calls so far. One file may fail or hang its call, and must not keep the others
 # online for five minutes.
-LANES = _Lane(200, 4, 30), _Lane(16, 16, 20), _Lane(1, 32, 20), _Lane(1, 4, 600)
+LANES = (
+    _Lane(200, 4, 30, 180),
+    _Lane(16, 16, 20, 600),
+    _Lane(1, 32, 20, 20),
+    _Lane(1, 4, 600, 600),
+)
 
 
 class SiteCalls(Protocol):
@@ -84,15 +92,18 @@ class _Entry:
     key: str  # a hash of the path
     row: tuple[int, int, int, int]  # the latest read's copy, file, size and edition
     adler32: int = NO_CHECKSUM
-    inode: int = 0  # if the file had one when it was listed
+    inode: int = 0  # when it was listed. Only a hint: other files may have the same number
     stored: str = ""  # its name on the disk; none while it is only reserved
     path: str = ""  # read from the link when needed
     readers: int = 0
+    has_come: bool = False  # a request has found it online since its latest recall began
     is_bad: bool = False  # its bytes are not the inventory's, so it must be recalled anew
     is_leaving: bool = False
     failures: int = 0
+    failed_calls: int = 0  # of those
     retry_at: float = 0
     unknown_since: float = math.inf  # its polls have failed since then
+    lent_bytes: int = 0  # of its size, which do not count against the cap
 
     @property
     def size(self) -> int:
@@ -100,7 +111,8 @@ class _Entry:
 
     @property
     def name(self) -> str:
-        return "_".join(map(str, (self.key, *self.row, self.adler32, self.inode)))
+        facts = (self.key, *self.row, self.adler32, self.inode)
+        return "_".join(map(str, facts)) + "_came" * self.has_come
 
     @property
     def is_idle(self) -> bool:
@@ -110,6 +122,10 @@ class _Entry:
     def is_going(self) -> bool:
         """Whether a new read must wait for its release."""
         return self.is_leaving or (self.is_bad and not (self.readers or self.failures))
+
+    @property
+    def may_be_kept(self) -> bool:
+        return bool(self.stored) and self.has_come and not (self.is_bad or self.is_leaving)
 
     def is_outdated_by(self, read: Read) -> bool:
         is_same_file = bool(self.stored) and self.row[1] == read.file
@@ -137,7 +153,7 @@ class OnlineList:
         self._reload_at = 0.0
         self._unreadable = ""
         self._unreleased: dict[_Entry, str] = {}
-        self._summed: list[_Entry] = []  # whose checksums have yet to be stored
+        self._changed: list[_Entry] = []  # whose new names have yet to be stored
         self._answer: asyncio.Future[FileNeeds | None] | None = None
         self._is_starved, self._was_starved = asyncio.Event(), False
         self._disk = asyncio.Lock()
@@ -167,7 +183,9 @@ class OnlineList:
         left_bytes, count = (self._limit_bytes or 0) - self._used_bytes, 0
         for path, read in reads:
             entry = self._entries.get(_key_of(path))
-            left_bytes -= (more_bytes := read.size - (entry.size if entry else 0))
+            left_bytes -= (
+                more_bytes := read.size - (entry.size - entry.lent_bytes if entry else 0)
+            )
             if is_outdated := bool(entry and entry.is_outdated_by(read)):
                 self.condemn(path)
             if (
@@ -182,9 +200,12 @@ class OnlineList:
         return count
 
     def has(self, path: str) -> bool:
-        """Whether the file is listed, and may be pinned if it is online."""
+        """Whether the file has come for this cluster, and may be pinned if it is still online.
+
+        To be listed is not enough: the disk may have an older copy, which a recall is to replace.
+        """
         entry = self._entries.get(_key_of(path))
-        return bool(entry and entry.stored and not entry.is_going)
+        return bool(entry and entry.may_be_kept)
 
     def condemn(self, path: str) -> None:
         """The file has the wrong size or checksum. No other failure releases a claimed file."""
@@ -199,8 +220,11 @@ class OnlineList:
         key, row = _key_of(path), (read.copy, read.file, read.size, read.floor)
         if not (entry := self._entries.get(key)):
             self._add(entry := _Entry(key, row))
-        if read.adler32 == NO_CHECKSUM and entry.row[1:] == row[1:]:
+        if entry.row[1:] != row[1:]:
+            entry.has_come = False
+        elif read.adler32 == NO_CHECKSUM:
             read.adler32 = entry.adler32
+        self._lend(entry, 0)
         self._used_bytes += read.size - entry.size
         entry.row, entry.adler32, entry.path = row, read.adler32, path
         entry.readers += 1
@@ -218,13 +242,16 @@ class OnlineList:
             inodes = await waits.in_thread(lambda: [_inode_of(it.path) for it in reserved])
             for entry, inode in zip(reserved, inodes, strict=True):
                 self._set_inode(entry, inode)
-            entries = [it for it in reserved if it.stored or it.path in offline]
-            listed = set(entries)
-            for entry in (it for it in reserved if it not in listed):
-                twins = [it for it in self._twins(entry) if it.stored or it in listed]
-                if twins and entry.inode in await waits.in_thread(partial(self._inodes_now, twins)):
-                    entries.append(entry)
-            while any(twin.is_leaving for entry in entries for twin in self._twins(entry)):
+                if entry.path in offline:
+                    entry.has_come, entry.unknown_since = False, math.inf
+            twins = await self._twins(reserved)
+            listed = {it for it in reserved if it.stored or it.path in offline}
+            entries = [
+                entry
+                for entry in reserved
+                if entry in listed or any(it.stored or it in listed for it in twins[entry])
+            ]
+            while any(twin.is_leaving for entry in entries for twin in twins[entry]):
                 await asyncio.sleep(LEAST_ASK_S)
             await self._store(entries)
             return {entry.path for entry in entries}
@@ -239,10 +266,12 @@ class OnlineList:
         entry = self._entries[_key_of(path)]
         if not failure:
             entry.adler32, entry.is_bad = read.adler32, False
-            entry.failures, entry.unknown_since = 0, math.inf
+            entry.failures, entry.failed_calls, entry.unknown_since = 0, 0, math.inf
             self._unreleased.pop(entry, None)
+        if not failure or failure.cause == "node":
+            entry.has_come = True
             if entry.stored and entry.stored != entry.name:
-                self._summed.append(entry)
+                self._changed.append(entry)
         self._leave(entry)
 
     async def is_revoked(self, permit: str) -> bool:
@@ -301,39 +330,33 @@ class OnlineList:
             elif (need != Need.BOOKED or entry.is_bad) and now >= entry.retry_at:
                 going.append(entry)
         self._let_go(going, tasks, term)
-        summed, self._summed = self._summed, []
-        return await self._store(summed)
+        changed, self._changed = self._changed, []
+        return await self._store(changed)
 
     def _let_go(self, going: list[_Entry], tasks: asyncio.TaskGroup, term: int) -> None:
-        """An entry leaves with no release if another name of its file stays on the list."""
-        by_lane, unneeded, spare = defaultdict[_Lane, list[_Entry]](list), set(going), []
+        """Files wait for a free place in their lane, so a slow site gets few and large calls."""
+        by_lane = defaultdict[_Lane, list[_Entry]](list)
         for entry in going:
-            staying = [it for it in self._twins(entry) if not (it in unneeded or it.is_leaving)]
-            if not staying:
-                by_lane[LANES[min(entry.failures, len(LANES) - 1)]].append(entry)
-            elif any(it.stored for it in staying):
-                spare.append(entry)
-        for entry in itertools.chain(spare, *by_lane.values()):
-            entry.is_leaving = True
-        if spare:
-            tasks.create_task(self._leave_list(spare, None, term))
+            lane = LANES[min(entry.failed_calls, len(LANES) - 1)]
+            if not self._calls[lane].locked():
+                by_lane[lane].append(entry)
+                entry.is_leaving = True
         for lane, entries in by_lane.items():
             for first in range(0, len(entries), lane.paths):
                 tasks.create_task(self._leave_list(entries[first : first + lane.paths], lane, term))
 
-    async def _leave_list(self, entries: list[_Entry], lane: _Lane | None, term: int) -> None:
+    async def _leave_list(self, entries: list[_Entry], lane: _Lane, term: int) -> None:
         """Take entries off the list, after their release in this lane."""
         troubles: dict[_Entry, str] = {}
         try:
-            if lane:
-                async with self._calls[lane], asyncio.timeout(lane.patience_s):
-                    if not await self._release(entries, term, troubles):
-                        return
-            await self._remove([entry for entry in entries if entry not in troubles])
+            async with self._calls[lane]:
+                await self._release(entries, lane, term, troubles)
         except (NotDone, Refused, OSError) as error:
             why = str(error) or "its release has not ended in time"
             log.warning("files such as %s cannot be released: %s", entries[0].path, why)
-            troubles |= {it: why for it in entries if it not in troubles}
+            for entry in (it for it in entries if self._is_current(it) and it not in troubles):
+                troubles[entry] = why
+                entry.failed_calls += 1
         finally:
             for entry in entries:
                 entry.is_leaving = False
@@ -343,37 +366,106 @@ class OnlineList:
                 self._unreleased[entry] = why
             self.on_change()
 
-    async def _release(self, entries: list[_Entry], term: int, troubles: dict[_Entry, str]) -> bool:
-        """Note in `troubles` the files that may yet come. Return False if the duty has lapsed."""
+    async def _release(
+        self, entries: list[_Entry], lane: _Lane, term: int, troubles: dict[_Entry, str]
+    ) -> None:
+        """The files that may yet come stay, and are noted in `troubles`.
+
+        An entry leaves with no release if another name of its file stays on the list.
+        """
         await waits.in_thread(partial(self._read_paths, entries))
-        news = await self._site.poll("", [it.path for it in entries if it.path])
+        paths = [it.path for it in entries if it.path]
+        news = await self._call(self._site.poll, paths, lane, term)
         states = {it: news[it.path].state for it in entries if it.path}
         troubles |= {it: _STILL_COMING for it in states if states[it] == "waiting"}
         due = [it for it in states if states[it] in ("on_disk", "failed")]
+        taken = await waits.in_thread(lambda: {it: _bytes_on_disk(it) for it in due})
+        now = time.monotonic()
+        for entry, state in states.items():
+            taken_bytes, lent_bytes = taken.get(entry), 0
+            if state != "failed" or entry.has_come or taken_bytes is None:
+                entry.unknown_since = math.inf
+            else:
+                entry.unknown_since = min(entry.unknown_since, now)
+                if now >= entry.unknown_since + RESERVED_S:
+                    lent_bytes = entry.size - taken_bytes
+                if now < entry.unknown_since + UNKNOWN_S:
+                    troubles[entry] = f"its poll fails: {news[entry.path].error}"
+            self._lend(entry, lent_bytes)
         # A file that never existed fails its poll, and would fail its release.
-        due, now = await waits.in_thread(lambda: [*filter(_may_exist, due)]), time.monotonic()
-        unknown = {it for it in due if states[it] == "failed"}
-        for entry in states:
-            entry.unknown_since = min(entry.unknown_since, now) if entry in unknown else math.inf
-            if entry in unknown and now < entry.unknown_since + UNKNOWN_S:
-                troubles[entry] = f"its poll fails: {news[entry.path].error}"
-        if term != self._term or not self._hears_leader():
-            return False
-        if paths := [it.path for it in due if it not in troubles]:
-            await self._site.release("", paths)
-        return True
+        twins = await self._twins(it for it in due if taken[it] is not None and it not in troubles)
+        if not self._may_release(term):
+            return
+        staying = {entry: [it for it in twins[entry] if not it.is_leaving] for entry in twins}
+        needed = {entry for entry in staying if not any(it.stored for it in staying[entry])}
+        last = [entry for entry in staying if not staying[entry]]
+        await self._remove([it for it in entries if it not in troubles and it not in needed])
+        if last and self._may_release(term):
+            await self._call(self._site.release, [it.path for it in last], lane, term)
+            await self._remove(last)
 
-    def _twins(self, entry: _Entry) -> list[_Entry]:
-        return [it for it in self._by_inode.get(entry.inode, ()) if it is not entry]
+    def _is_current(self, entry: _Entry) -> bool:
+        return self._entries.get(entry.key) is entry
 
-    def _inodes_now(self, entries: list[_Entry]) -> list[int]:
-        """A file may have been removed since it was listed, and its number given to another."""
-        self._read_paths(entries)
-        return [_inode_of(it.path) for it in entries]
+    def _may_release(self, term: int) -> bool:
+        return term == self._term and self._hears_leader()
+
+    async def _call(
+        self,
+        call: Callable[[str, list[str]], Awaitable[T]],
+        paths: list[str],
+        lane: _Lane,
+        term: int,
+    ) -> T:
+        """A slow call counts as hung only once a later one, for one of its files, has ended first.
+
+        Otherwise the site is slow, and smaller calls would be no faster. None outlasts this method.
+        """
+        first_of = partial(asyncio.wait, return_when=asyncio.FIRST_COMPLETED)
+        whole = asyncio.ensure_future(call("", paths))
+        calls, wait_s = [whole], lane.patience_s
+        probed = paths[:: -math.ceil(len(paths) / PROBES)] if len(paths) > 1 else []
+        try:
+            async with asyncio.timeout(lane.limit_s):
+                for path in probed:
+                    ended, _ = await first_of(calls, timeout=wait_s)
+                    if ended or not self._may_release(term):
+                        break
+                    calls.append(asyncio.ensure_future(call("", [path])))
+                    wait_s = lane.patience_s / PROBES
+                await first_of(calls)
+            if not whole.done():
+                raise TimeoutError
+            return whole.result()
+        finally:
+            for task in calls:
+                task.cancel()
+            await waits.finish(asyncio.gather(*calls, return_exceptions=True))
+
+    async def _twins(self, entries: Iterable[_Entry]) -> dict[_Entry, list[_Entry]]:
+        """Return the entries of each file's other names. Only the disk can say which they are."""
+
+        def confirm() -> dict[_Entry, list[_Entry]]:
+            self._read_paths([it for others in alike.values() for it in others])
+            return {
+                entry: [it for it in others if _is_same_file(entry.path, it.path)]
+                for entry, others in alike.items()
+            }
+
+        alike = {
+            entry: [it for it in self._by_inode.get(entry.inode, ()) if it is not entry]
+            for entry in entries
+        }
+        twins = await waits.in_thread(confirm) if any(alike.values()) else alike
+        return {entry: [*filter(self._is_current, others)] for entry, others in twins.items()}
+
+    def _lend(self, entry: _Entry, lent_bytes: int) -> None:
+        self._used_bytes += entry.lent_bytes - lent_bytes
+        entry.lent_bytes = lent_bytes
 
     def _set_inode(self, entry: _Entry, inode: int) -> None:
-        if twins := self._twins(entry):
-            self._by_inode[entry.inode] = twins
+        if others := [it for it in self._by_inode.get(entry.inode, ()) if it is not entry]:
+            self._by_inode[entry.inode] = others
         else:
             self._by_inode.pop(entry.inode, None)
         if inode:
@@ -423,16 +515,19 @@ class OnlineList:
                 if entry.is_idle:
                     self._forget(entry)
             for key, name in found.items():
-                copy, file, size, edition, adler32, inode = map(int, name.groups("0")[1:])
+                copy, file, size, edition, adler32, inode = map(int, name.groups("0")[1:7])
                 if not (known := self._entries.get(key)):
                     self._add(
                         known := _Entry(key, (copy, file, size, edition), adler32, 0, name[0])
                     )
                     self._set_inode(known, inode)
+                    known.has_come = bool(name[8])
                 elif known.stored != name[0]:
                     known.stored = name[0]
                     if known.is_idle:
+                        self._lend(known, 0)
                         self._used_bytes += size - known.size
+                        known.has_come = bool(name[8])
                         known.row, known.adler32 = (copy, file, size, edition), adler32
         self._reload_at = time.monotonic() + RELOAD_S
 
@@ -451,7 +546,7 @@ class OnlineList:
             files.sync(self._folder)
 
         async with self._disk:
-            if changes := [(it, it.name) for it in entries if self._entries.get(it.key) is it]:
+            if changes := [(it, it.name) for it in entries if self._is_current(it)]:
                 await waits.in_thread(partial(write, changes))
 
     async def _remove(self, entries: list[_Entry]) -> None:
@@ -477,7 +572,7 @@ class OnlineList:
     def _forget(self, entry: _Entry) -> None:
         del self._entries[entry.key]
         self._set_inode(entry, 0)
-        self._used_bytes -= entry.size
+        self._used_bytes -= entry.size - entry.lent_bytes
         self._unreleased.pop(entry, None)
 
     def _stand_by(self) -> None:
@@ -505,9 +600,18 @@ def _inode_of(path: str) -> int:
     return 0
 
 
-def _may_exist(entry: _Entry) -> bool:
+def _is_same_file(path: str, other: str) -> bool:
     try:
-        os.lstat(entry.path)
-    except OSError as error:
-        return not isinstance(error, FileNotFoundError | NotADirectoryError)
-    return True
+        return os.path.samefile(path, other)
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+
+
+def _bytes_on_disk(entry: _Entry) -> int | None:
+    """None if there is no such file."""
+    try:
+        return min(entry.size, os.stat(entry.path).st_blocks * 512)
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except OSError:
+        return entry.size
