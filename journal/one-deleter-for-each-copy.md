@@ -69,10 +69,12 @@ A model tester then broke four of those rules. Each had acted on something that 
 The first version of the probes failed its own test. A killed call had already released the sound files, so the next call named only hung ones, and no probe ended. The sound files' entries waited for it.
 Entries that need no release now leave before the call. Files also wait outside a full lane, so a slow site gets larger calls. Only a failed call moves a file to a smaller lane: a failed poll once did too.
 
+The minute alone would have let a long outage of all polls pass the cap. So before the first recall into lent room, its lenders are polled once more. If one answers, the recall waits for its room.
+
 Costs:
 - Each recall renames its entry once more. That was not measured.
 - An entry of `81d249f5` has no mark, so hpss.sh fetches its file again if its node is lost.
-- The cap can be passed by a file whose polls fail for over a minute and which then comes. It counts again at its next poll, and is released. The list cannot tell it from a lost file, and the other choice stops all work.
+- The cap can be passed by a file whose polls fail for over a minute, while other files' polls work, and which then comes. It counts again at its next poll, and is released. The list cannot tell it from a lost file, and the other choice stops all work.
 - Each capful of lost files holds up other reads for up to 90 s, also after a restart.
 - A call in which every probed file hangs keeps its place for three minutes, or five in the second lane. Its alarm comes only then.
 

@@ -169,6 +169,23 @@ async def test_files_that_never_come_give_their_room_to_others_and_stay_listed(
         assert not rig.is_online(lost) and rig.list._used_bytes == 600
 
 
+async def test_no_recall_takes_the_room_of_a_file_whose_polls_work_again(tmp_path, monkeypatch):
+    monkeypatch.setattr(online_files, "RESERVED_S", 0)
+    monkeypatch.setattr(online_files, "RELEASE_AGAIN", online_files.Backoff(3_600, 3_600))
+    async with running(Rig(tmp_path)) as rig:
+        rig.failing.add(late := await rig.read(1, "media", comes=False, size=1_000))
+        rig.needed.clear()
+        await until(rig.list.obstacles)
+        rig.online_inodes.add(os.stat(late).st_ino)
+        rig.failing.clear()
+        reading = asyncio.create_task(rig.read(2, size=600))
+        await until(lambda: rig.list._used_bytes == 1_600)
+        await rig.settle()
+        assert not reading.done()
+        rig.list._entries[online_files._key_of(late)].retry_at = 0
+        assert rig.is_online(await reading) and not rig.is_online(late)
+
+
 @pytest.mark.parametrize("reserved_s, on_disk", [(3_600, 0), (0, 1_000)])
 async def test_a_file_whose_poll_fails_keeps_its_room(tmp_path, monkeypatch, reserved_s, on_disk):
     monkeypatch.setattr(online_files, "RESERVED_S", reserved_s)
@@ -226,7 +243,7 @@ async def test_a_slow_site_gets_its_files_in_one_call(tmp_path, monkeypatch):
         assert paths in rig.released and not rig.online_inodes
 
 
-@pytest.mark.parametrize("hung", [slice(3), slice(-3, None)], ids=["first", "last"])
+@pytest.mark.parametrize("hung", [slice(5), slice(-5, None)], ids=["first", "last"])
 async def test_a_release_that_hangs_keeps_no_other_file(tmp_path, monkeypatch, hung):
     lanes = online_files.LANES
     worst_s = sum(2 * lane.patience_s + online_files.Backoff(1, 30).after(9) for lane in lanes[:-1])

@@ -13,6 +13,7 @@ only the last to leave the list releases the file.
 import asyncio
 import contextlib
 import hashlib
+import itertools
 import logging
 import math
 import os
@@ -148,6 +149,8 @@ class OnlineList:
         self._entries: dict[str, _Entry] = {}
         self._by_inode: dict[int, list[_Entry]] = {}
         self._used_bytes = 0
+        self._doubtful: set[_Entry] = set()  # their room is lent, but perhaps all polls failed
+        self._reclaimed: set[_Entry] = set()  # of those, the ones that were not lost after all
         self._limit_bytes: int | None = None  # none unless this service is on duty
         self._term = 0  # rises when the leader's earlier answers lapse
         self._reload_at = 0.0
@@ -225,6 +228,7 @@ class OnlineList:
         elif read.adler32 == NO_CHECKSUM:
             read.adler32 = entry.adler32
         self._lend(entry, 0)
+        self._reclaimed.discard(entry)
         self._used_bytes += read.size - entry.size
         entry.row, entry.adler32, entry.path = row, read.adler32, path
         entry.readers += 1
@@ -244,6 +248,8 @@ class OnlineList:
                 self._set_inode(entry, inode)
                 if entry.path in offline:
                     entry.has_come, entry.unknown_since = False, math.inf
+            if offline:
+                await self._await_lent_room()
             twins = await self._twins(reserved)
             listed = {it for it in reserved if it.stored or it.path in offline}
             entries = [
@@ -460,8 +466,31 @@ class OnlineList:
         return {entry: [*filter(self._is_current, others)] for entry, others in twins.items()}
 
     def _lend(self, entry: _Entry, lent_bytes: int) -> None:
+        if not lent_bytes:
+            if entry.lent_bytes:
+                self._reclaimed.add(entry)
+            self._doubtful.discard(entry)
+        elif not entry.lent_bytes:
+            self._doubtful.add(entry)
+            self._reclaimed.discard(entry)
         self._used_bytes += entry.lent_bytes - lent_bytes
         entry.lent_bytes = lent_bytes
+
+    async def _await_lent_room(self) -> None:
+        """No recall uses the room of a file whose polls failed only while everyone's did.
+
+        The caller has just polled other files with success.
+        """
+        while doubtful := [*itertools.islice(self._doubtful, LANES[0].paths)]:
+            with contextlib.suppress(Refused):
+                news = await self._site.poll("", [it.path for it in doubtful])
+                for entry in (it for it in doubtful if news[it.path].state != "failed"):
+                    entry.unknown_since = math.inf
+                    self._lend(entry, 0)
+            self._doubtful.difference_update(doubtful)
+        while self._reclaimed and self._used_bytes > (self._limit_bytes or math.inf):
+            self._is_starved.set()
+            await asyncio.sleep(LEAST_ASK_S)
 
     def _set_inode(self, entry: _Entry, inode: int) -> None:
         if others := [it for it in self._by_inode.get(entry.inode, ()) if it is not entry]:
@@ -572,7 +601,9 @@ class OnlineList:
     def _forget(self, entry: _Entry) -> None:
         del self._entries[entry.key]
         self._set_inode(entry, 0)
-        self._used_bytes -= entry.size - entry.lent_bytes
+        self._lend(entry, 0)
+        self._reclaimed.discard(entry)
+        self._used_bytes -= entry.size
         self._unreleased.pop(entry, None)
 
     def _stand_by(self) -> None:
