@@ -62,6 +62,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [amend-stray-word-is-a-command](amend-stray-word-is-a-command.md) | `amend --keep-logs true` made `true` the campaign's command |
 | [amended-env-cuts-off-workers](amended-env-cuts-off-workers.md) | Amendments added up to an environment that no link could carry |
 | [aside-by-any-submit](aside-by-any-submit.md) | Any submission made a stalled campaign stand aside, and deleted its staged files |
+| [assign-bars-the-old-owner](assign-bars-the-old-owner.md) | After `assign` of a large request, its former owner's requests got no room |
 | [assign-leaves-shared-behind](assign-leaves-shared-behind.md) | `assign STEP` left `STEP.shared` with the old owner |
 | [audit-stops-reading-after-4-gib-ever](audit-stops-reading-after-4-gib-ever.md) | Once a cluster had ever made 4 GiB of outputs, `audit` never read one again |
 | [azure-http-endpoint](azure-http-endpoint.md) | `az://` never delivered to an `http://` endpoint |

@@ -5,6 +5,7 @@ from random import Random
 import pytest
 
 from carousel.core.catalog.records import GroupSet, TaskState
+from carousel.protocol.commands import SetOwner
 from tests.support.scheduler import FILE_BYTES, FOR_GOOD, each, groups, inventory, tidy
 from tests.trials.lanes import LanedSite
 
@@ -136,3 +137,15 @@ def test_a_lenders_files_stay_while_room_is_ample():
     site.finish("ask")
     site.wait(5_000)
     assert site.engine.scheduler.buffer.servable[175:200].all()
+
+
+def test_a_request_that_is_assigned_away_no_longer_counts_for_its_former_owner():
+    site = new_site()
+    site.submit_as("pat", "reco", each(range(200)), 10**6, max_running=1, pools=["grid"])
+    site.submit_as("ann", "urgent", [list(range(300, 345))], 2_000, priority=5, pools=["grid"])
+    site.until(lambda: site.status("urgent").running, 2_000)
+    site.submit_as("ann", "look", each([500, 501]), pools=["grid"])
+    site.wait(100)
+    assert not site.status("look").committed
+    site.command(SetOwner(campaign="urgent", owner="bob"))
+    ends(site, "look", 5_000)

@@ -108,8 +108,11 @@ class Roster:
             self._turns.levels += Counter({facts.priority: 1, need.priority: -1})
             need.priority = facts.priority
         if (party := self._shares.party_of(queue)) is not need.party:
-            need.party.campaigns -= 1
-            need.party.need_s -= need.load_s
+            # The room's survey counts these anew, but only for parties with a busy campaign.
+            former, need.account.backlog_bytes = need.party, 0
+            former.open_bytes = former.idle_bytes = former.stalled_bytes = 0
+            former.campaigns -= 1
+            former.need_s -= need.load_s
             need.party, need.load_s = party, 0
             party.campaigns += 1
         most_bytes = request_bytes(self._context, facts.priority)
