@@ -112,13 +112,11 @@ def _own_flaws(catalog: Catalog, member: Campaign) -> Iterator[tuple[Flaw, Ints]
             yield Flaw.DOUBTFUL, unpack(tasks)
     reader = member.step.supplier if member.step else member.root
     if reader and reader.id in catalog.site.outdated_roots:
-        differing, corrected = unpack(catalog.site.differing), catalog.files.corrected
+        differing = unpack(catalog.site.differing)
         for row in range(member.tasks.count):
             files = reader.tasks.inputs if member.step else member.inputs(row)
-            old = (it for it in files if member.attempt[row] < corrected[it])
-            if np.isin(files, differing).any() or any(
-                it not in catalog.files.retired for it in old
-            ):
+            is_old = member.attempt[row] < catalog.files.changed_at(np.array(files, np.int32))
+            if np.isin(files, differing).any() or is_old.any():
                 yield Flaw.OUTDATED, np.array([row])
 
 

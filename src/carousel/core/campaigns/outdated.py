@@ -153,7 +153,8 @@ class OutdatedOutputs:
         return is_news
 
     def reported_among(self, files: Ids, readers: Iterable[Campaign]) -> Ids:
-        """Return those of the files for which outputs of these campaigns are reported."""
+        """Return those that a scan found changed, if outputs of these campaigns are reported."""
+        files = np.intersect1d(files, r.unpack(self._catalog.site.differing))
         marked = self._catalog.site.outdated_roots if len(files) else {}
         found = [outdated(self._catalog, it)[1] for it in readers if head_of(it).id in marked]
         return np.intersect1d(files, np.concatenate([files[:0], *found]))

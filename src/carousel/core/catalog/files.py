@@ -14,6 +14,7 @@ from carousel.core.catalog.bulk import (
     FileBatch,
     Places,
     TaskBatch,
+    among,
     extended,
 )
 from carousel.core.catalog.datasets import Datasets
@@ -178,6 +179,14 @@ class Files:
             self.cartridge = _copied(self.cartridge)
         self._place(batch.ids, batch)
         self.datasets = self.datasets.renamed(batch.ids, batch.datasets)
+
+    def changed_at(self, files: NDArray[Any]) -> NDArray[np.int64]:
+        """Return these files' `corrected`, apart from a retirement, which changes no byte."""
+        floors, gone = self.corrected[files], among(files, self.retired)
+        distinct, places = np.unique(files[gone], return_inverse=True)
+        before = [self._before_retiring.get(it, 0) for it in distinct.tolist()]
+        floors[gone] = np.array(before, np.int64)[places]
+        return np.asarray(floors)
 
     def _note_editions(self, batch: FileBatch, ids: NDArray[np.int32], floor: int) -> None:
         """A retired file that returns with its content has the edition that it had before."""

@@ -118,8 +118,7 @@ def _first_sound_attempts(catalog: Catalog, files: Ints) -> Ints:
     """For each file, the attempt from which on it has had its present content. Retiring a file
     outdates nothing, and while a scan says that it differs, no attempt is known to have had that.
     """
-    floors = catalog.files.corrected[files]
-    floors[among(files, catalog.files.retired)] = 0
+    floors = catalog.files.changed_at(files)
     floors[among(files, r.unpack(catalog.site.differing))] = np.iinfo(np.int64).max
     return np.asarray(floors)
 
