@@ -85,7 +85,9 @@ def test_a_retired_file_does_not_pass_for_absent_unless_it_is_optional(carousel,
     carousel("inventory", "retire", "/store/1", "--yes")
     store = run().get_mapper("/store")
     assert (store.get("0"), store.get("2"), list(store)) == (b"chunk", None, ["0"])
-    for ask in store.get, store.__contains__:
+    assert store.getitems(["0", "2"], on_error="omit") == {"0": b"chunk"}
+    assert store.fs.cat(["/store/0", "/store/2"], on_error="omit") == {"/store/0": b"chunk"}
+    for ask in store.get, store.__contains__, lambda key: store.getitems(["0", key], "omit"):
         with pytest.raises(Conflict, match="/store/1 is retired"):
             ask("1")
     assert run(optional_files="/store/1").get_mapper("/store").get("1") is None
@@ -99,8 +101,9 @@ def test_a_kept_cache_replaces_its_own_old_copies_and_nothing_else(carousel, run
     (carousel.folder / "raw/kept/same-size").write_text("new")
     (tmp_path / "new.csv").write_text("file,size\n/kept/grown,5\n/kept/same-size,3\n")
     carousel("inventory", "correct", tmp_path / "new.csv", "--yes", "--rewritten")
-    found = run().cat("/kept/*", on_error="return")
-    assert "move it out of the cache" in str(found.pop("/kept/edited"))
+    with pytest.raises(Conflict, match=r"/kept/edited.*move it out of the cache"):
+        (fs := run()).cat("/kept/*", on_error="return")
+    found = fs.cat(["/kept/grown", "/kept/same-size", "/kept/stays"])
     assert found == {"/kept/grown": b"newer", "/kept/same-size": b"new", "/kept/stays": b"old"}
     assert (tmp_path / "cache/kept/edited").read_text() == "the user's"
 

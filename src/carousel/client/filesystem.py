@@ -13,7 +13,7 @@ from fsspec.implementations.local import LocalFileSystem
 
 from carousel.client.file_cache import FileCache, never_as_absence, temporary_folder
 from carousel.client.listing import Entry
-from carousel.errors import Conflict
+from carousel.errors import CarouselError, Conflict
 from carousel.protocol.patterns import matches
 
 LISTING_S = 60  # for which a folder's listing is reused
@@ -181,8 +181,15 @@ class CarouselFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return [file.open() for file in files]
 
     def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **more: Any) -> Any:
+        """`on_error` covers only absence. Zarr 2 drops any error that is returned to it."""
         self.order(path, recursive)
-        return super().cat(path, recursive, on_error, **more)
+        found = super().cat(path, recursive, "raise" if on_error == "raise" else "return", **more)
+        if not isinstance(found, dict):
+            return found
+        for fault in (it for it in found.values() if isinstance(it, CarouselError)):
+            raise fault
+        kept = (it for it in found if on_error == "return" or not isinstance(found[it], Exception))
+        return {name: found[name] for name in kept}
 
     def cat_ranges(self, paths: list[str], *args: Any, **more: Any) -> Any:
         self._order(map(self._strip_protocol, paths))
