@@ -3,8 +3,9 @@
 A path that the inventory lists is read from tape. Any other path is an ordinary local file, so that
 the plug-in can be the default provider of an unchanged Snakefile.
 
-Snakemake deletes and trusts the local path of whatever it takes for storage. So a user's file is
-never storage, and no link is made to one. See `StorageObject.__bool__`.
+Invariant: a file's place alone says whose it is. A copy from tape lies only in Snakemake's storage
+folder, which Snakemake deletes from and trusts. A user's file lies only outside it, and is never
+storage. See `StorageObject.__bool__` and `local_path`.
 """
 
 import inspect
@@ -25,7 +26,7 @@ from snakemake_interface_storage_plugins.settings import StorageProviderSettings
 
 from carousel.errors import CarouselError
 from carousel.protocol.paths import render
-from snakemake_storage_plugin_carousel import copies
+from snakemake_storage_plugin_carousel import hooks
 
 SCHEME = "carousel://"
 ARCHIVED_AT = 1.0  # the inventory has no times, so its files count as older than any output
@@ -45,7 +46,7 @@ class StorageProviderSettings(StorageProviderSettingsBase):  # type: ignore[misc
 
 class StorageProvider(storage_provider.StorageProviderBase):  # type: ignore[misc]
     def __post_init__(self) -> None:
-        _let_files_stay_in_place()
+        hooks.install(StorageObject)
 
     @classmethod
     def example_queries(cls) -> list[Any]:
@@ -103,9 +104,13 @@ class StorageObject(
             return True
         if self.is_pattern:
             return False
-        if self.spelling == "relative" and os.path.lexists(self.query):
-            return copies.is_copy(Path(self.query))
+        if self.spelling == "relative" and _was_there(os.path.abspath(self.query)):
+            return False
         return _is_listed(self.archive, self.name)
+
+    @property
+    def is_relative_on_tape(self) -> bool:
+        return self.spelling == "relative" and self.is_on_tape
 
     def __bool__(self) -> bool:
         """Snakemake takes a file whose storage object is false for a plain local one.
@@ -124,8 +129,7 @@ class StorageObject(
         self._keep_local = keep
 
     def local_path(self) -> Path:
-        """A relative path stays as it is, so that rules match it, and tools find its neighbours."""
-        if self._overwrite_local_path or (self.spelling != "relative" and self.is_on_tape):
+        if self._overwrite_local_path or self.is_on_tape:
             return Path(super().local_path())
         return Path(self.query)
 
@@ -147,15 +151,29 @@ class StorageObject(
         if not self.is_on_tape:
             return os.path.exists(self.query)
         is_listed, local = _is_listed(self.archive, self.name), self.local_path()
+        self._remove_links()
         if is_listed and local.is_file() and _is_outdated(self.archive, self.name, local):
             local.unlink(missing_ok=True)
         return is_listed
 
+    def _remove_links(self) -> None:
+        """One that a killed run has left on the way to the copy would lead to a user's file."""
+        top, local = self.provider.local_prefix, self.local_path()
+        for path in (*reversed(local.parents), local):
+            if top in path.parents and path.is_symlink():
+                path.unlink(missing_ok=True)
+
+    @property
+    def _is_archived(self) -> bool:
+        """It is on tape, and no rule has made it again in this run."""
+        is_remade = self.spelling == "relative" and os.path.exists(self.query)
+        return self.is_on_tape and not is_remade
+
     def mtime(self) -> float:
-        return ARCHIVED_AT if self.is_on_tape else os.path.getmtime(self.query)
+        return ARCHIVED_AT if self._is_archived else os.path.getmtime(self.query)
 
     def size(self) -> int:
-        if self.is_on_tape:
+        if self._is_archived:
             return int(self.archive.size(self.name))
         return 0 if os.path.isdir(self.query) else os.path.getsize(self.query)
 
@@ -169,26 +187,28 @@ class StorageObject(
 
     def retrieve_object(self) -> None:
         archive = self.archive
-        if not self.is_on_tape:
-            return _copy(Path(self.query), self.local_path())
+        if not self._is_archived:
+            _copy(Path(self.query), self.local_path())
+            return
         archive.require_writable(str(self.local_path().absolute()))
         if not archive.expects(self.name):
             ours = (it for it in _inputs_to_come() if it.archive is archive)
             lacking = (it for it in ours if not os.path.lexists(it.local_path()))
             archive.order([self.name, *(it.name for it in lacking)])
-        return copies.place(archive.local_path(self.name), self.local_path())
+        self.local_path().parent.mkdir(parents=True, exist_ok=True)
+        shutil.move(archive.local_path(self.name), self.local_path())
 
     def store_object(self) -> None:
         _copy(self.local_path(), self._writable())
 
     def remove(self) -> None:
-        if self.is_on_tape:
-            copies.drop(self._writable())
-        else:
-            _remove(self._writable())
+        path = self._writable()
+        _remove(self.local_path() if self.is_on_tape else path)
 
     def touch(self) -> None:
-        os.utime(self._writable())
+        path = self._writable()
+        if not self._is_archived:
+            os.utime(path)
 
     def _writable(self) -> Path:
         if self.spelling != "relative" and self.is_on_tape:
@@ -202,37 +222,17 @@ class StorageObject(
 
 
 @cache
-def _let_files_stay_in_place() -> None:
-    """Lift two assumptions of Snakemake's, for which the plug-in interface has no call.
-
-    It forgets the storage of a path whose local path is that path itself, and it asserts that a
-    plain file has no storage object.
-    """
-    from snakemake.io import AnnotatedString, _IOFile
-    from snakemake.path_modifier import PathModifier
-
-    def modify(modifier: Any, *args: Any, **keys: Any) -> Any:
-        return modifier.apply_default_storage(plain_modify(modifier, *args, **keys))
-
-    def clone_flags(file: Any, other: Any, skip_storage_object: bool = False) -> None:
-        if not isinstance(other.storage_object, StorageObject):
-            plain_clone_flags(file, other, skip_storage_object)
-            return
-        file._file = AnnotatedString(file._file)
-        file._file.flags = other.flags.copy()
-        if skip_storage_object:
-            del file._file.flags["storage_object"]
-
-    plain_modify, PathModifier.modify = PathModifier.modify, modify
-    plain_clone_flags, _IOFile.clone_flags = _IOFile.clone_flags, clone_flags
-
-
-@cache
 def _archive(cluster: str | None, arrivals: Path) -> Any:
     from carousel.client.filesystem import CarouselFileSystem  # not at each start of Snakemake
 
     # Snakemake names a missing input itself, and an output may have a retired file's name.
     return CarouselFileSystem(cluster, str(arrivals), optional_files=("*",))
+
+
+@cache
+def _was_there(path: str) -> bool:
+    """A run keeps its first answer, as it does in `_is_listed`."""
+    return os.path.lexists(path)
 
 
 @cache
@@ -253,7 +253,7 @@ def _is_current(archive: Any, name: str, copy: str, changed_at: float) -> bool:
 
 
 def _copy(source: Path, target: Path) -> None:
-    """Serve Snakemake's cache of outputs and its archive of sources, which set a local path."""
+    """Serve a file of tape that a rule makes again, and Snakemake's own caches and archives."""
     if source == target:
         return
     target.parent.mkdir(parents=True, exist_ok=True)

@@ -135,20 +135,90 @@ def test_a_rule_may_write_beside_a_file_of_tape_or_make_it_again(snakemake, tmp_
     assert snakemake("--forceall") == made | {"all.txt": "remade\nreads\n", "old/a.txt": "remade\n"}
 
 
-def test_a_copy_that_the_user_has_edited_is_the_users(snakemake, tmp_path):
-    rule = 'rule one:\n    input: "reads/a.txt"\n    output: "out"\n    shell: "cp {input} out"\n'
-    write(tmp_path, {"Snakefile": rule})
-    assert snakemake("--keep-storage-local-copies")["reads/a.txt"] == "reads\n"
+ONE = 'rule one:\n    input: "reads/a.txt"\n    output: "out"\n    shell: "cp {input} out"\n'
+COPIES = ".snakemake/storage/carousel/by-relative"
+
+
+def test_a_users_file_hides_a_copy_that_was_kept(snakemake, tmp_path):
+    write(tmp_path, {"Snakefile": ONE})
+    assert snakemake("--keep-storage-local-copies") == {"Snakefile": ONE, "out": "reads\n"}
     write(tmp_path, edited := {"reads/a.txt": "edited\n"})
-    assert snakemake("--forceall") == edited | {"Snakefile": rule, "out": "edited\n"}
+    assert snakemake("--forceall") == edited | {"Snakefile": ONE, "out": "edited\n"}
 
 
 def test_no_copy_is_put_into_the_archive(cluster, snakemake, tmp_path):
-    rule = 'rule one:\n    input: "reads/a.txt"\n    output: "out"\n    shell: "cp {input} out"\n'
-    write(tmp_path, {"Snakefile": rule})
+    write(tmp_path, {"Snakefile": ONE})
     (tmp_path / "reads").symlink_to(cluster.folder / "raw")
-    assert "out" not in snakemake("--keep-storage-local-copies", status=1)
+    assert snakemake("--keep-storage-local-copies")["out"] == "reads\n"
     assert tree(cluster.folder / "raw") == TAPE
+
+
+AMONG = """
+OWN, = glob_wildcards("reads/{s}.txt")
+
+rule last:
+    input: "reads/a.txt", "listed", own=expand("reads/{s}.txt", s=OWN)
+    output: "last"
+    run:
+        shell("cat {input.own} > {output}")
+
+rule listed:
+    input: "linked", folder="reads"
+    output: "listed"
+    shell: "ls -A {input.folder} > {output}"
+
+rule linked:
+    input: "reads/a.txt"
+    output: "linked"
+    shell: "ln {input} {output}"
+"""
+
+
+def test_no_glob_folder_or_hard_link_takes_a_copy_for_a_users_file(snakemake, tmp_path):
+    write(tmp_path, own := {"Snakefile": AMONG, "reads/own.txt": "own\n"})
+    changed_at = (tmp_path / "reads").stat().st_mtime_ns
+    assert snakemake() == own | {"linked": "reads\n", "listed": "own.txt\n", "last": "own\n"}
+    assert (tmp_path / "reads").stat().st_mtime_ns == changed_at
+
+
+BESIDE = """
+rule use:
+    input: "reads/a.txt", "reads/a.txt.idx", "reads/a.txt.own"
+    output: "out"
+    run:
+        shell("cat {input[0]}.idx {input[0]}.own > {output}")
+
+rule index:
+    input: "reads/a.txt"
+    output: "reads/a.txt.idx"
+    run:
+        shell("echo index > {input}.idx")
+"""
+
+
+def test_a_tool_finds_the_declared_files_beside_a_copy(snakemake, tmp_path):
+    write(tmp_path, own := {"Snakefile": BESIDE, "reads/a.txt.own": "own\n"})
+    made = own | {"reads/a.txt.idx": "index\n", "out": "index\nown\n"}
+    assert snakemake() == made
+    assert snakemake("--forceall") == made
+
+
+@pytest.mark.parametrize("name", ["old/a.txt", "old/{x}.txt"])
+def test_a_file_of_tape_that_a_rule_makes_again_ends_in_the_working_folder(
+    snakemake, tmp_path, name
+):
+    rule = f'rule remake:\n    output: "{name}"\n    run:\n        shell("echo new > {{output}}")\n'
+    write(tmp_path, own := {"Snakefile": rule})
+    for _ in range(2):
+        assert snakemake("--forceall", "old/a.txt") == own | {"old/a.txt": "new\n"}
+
+
+@pytest.mark.parametrize("name", ["reads", "reads/a.txt"])
+def test_a_link_that_a_killed_run_left_is_not_followed(snakemake, tmp_path, name):
+    write(tmp_path, own := {"Snakefile": ONE, "mine/reads/a.txt": "mine"})
+    (link := tmp_path / COPIES / name).parent.mkdir(parents=True)
+    link.symlink_to(tmp_path / "mine" / name)
+    assert snakemake() == own | {"out": "reads\n"}
 
 
 def test_a_link_that_an_earlier_release_left_is_not_followed(cluster, tmp_path):
