@@ -1215,6 +1215,12 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [snakemake-drops-side-outputs](snakemake-drops-side-outputs.md) | Snakemake left undeclared outputs in its own folder |
 | [snakemake-resumed-checkpoint-is-empty](snakemake-resumed-checkpoint-is-empty.md) | A resumed workflow saw none of its checkpoint's files |
 | [warm-cache-loses-files](warm-cache-loses-files.md) | Files in a kept cache passed for absent |
+| [snakemake-hard-link-keeps-old-content](snakemake-hard-link-keeps-old-content.md) | A hard link made a copy from tape pass for the user's file |
+| [snakemake-glob-sees-passing-copies](snakemake-glob-sees-passing-copies.md) | A Snakefile's glob saw copies from tape |
+| [snakemake-copy-leaks-into-folder-input](snakemake-copy-leaks-into-folder-input.md) | A job that read a user's folder got another job's file from tape |
+| [zarr2-reads-retired-chunk-as-zeros](zarr2-reads-retired-chunk-as-zeros.md) | Zarr 2 read a retired chunk as its fill value |
+| [python-fetch-leaves-out-in-silence](python-fetch-leaves-out-in-silence.md) | `fetch`, `link` and `counters` left out outdated outputs in silence |
+| [retire-outdates-sound-outputs](retire-outdates-sound-outputs.md) | Retiring a corrected file outdated the outputs of its new content |
 | [cleared-cache-reads-as-zeros](cleared-cache-reads-as-zeros.md) | An emptied cache made Zarr read fill values |
 | [retired-chunk-reads-as-zeros](retired-chunk-reads-as-zeros.md) | Zarr read a retired chunk as its fill value |
 | [corrected-file-stops-cache](corrected-file-stops-cache.md) | One corrected file failed a kept cache's whole request |

@@ -134,6 +134,37 @@ def test_outputs_of_a_retired_file_count_only_if_the_file_had_changed(carousel):
     assert "1 outdated" in carousel("wait", "gone", status=7)
 
 
+def test_retiring_a_file_outdates_no_output_of_its_last_content(carousel):
+    write(carousel, last_0="half", last_1="unchanged")
+    carousel("submit", carousel.campaign("earlier", CAT, {"datasets": ["last"]}), "--wait")
+    write(carousel, last_0="half and half")
+    carousel("inventory", "correct", "cluster/differing.parquet", "--yes")
+    carousel("submit", carousel.campaign("later", CAT, {"datasets": ["last"]}), "--wait")
+    for file in ("/last/0", "/last/1"):
+        carousel("inventory", "retire", file, "--yes")
+        states = (carousel.client.manifest(it)["state"].to_pylist() for it in ("earlier", "later"))
+        assert [*states] == [["outdated", "committed"], ["committed", "committed"]]
+
+
+def test_fetch_link_and_counters_count_the_outdated_outputs_that_they_leave_out(carousel):
+    write(carousel, short_0="half", short_1="whole")
+    counts = ["sh", "-c", 'echo "n 1" >> $CAROUSEL_COUNTERS; cat "$0"', "{input}", ">", "all"]
+    to = {"destination": {"url": str(carousel.folder / "delivered")}}
+    carousel("submit", carousel.campaign("short", counts, {"datasets": ["short"]}, **to), "--wait")
+    write(carousel, short_0="half and half")
+    for call in carousel.client.fetch, carousel.client.link:
+        got = call("short", carousel.folder / call.__name__)
+        assert (got.files, got.failed, got.withheld) == (1, 1, 1) and "outdated" in got.problems[0]
+    carousel("outputs", "short", "--link", "link", status=7)
+    sums = carousel.client.counters("short")
+    assert (sums.sums, sums.withheld) == ({"n": 1}, 1)
+    assert "OUTDATED" in carousel("counters", "short", status=7)
+
+    carousel("inventory", "outdated", "short", "--accept")
+    assert not carousel.client.fetch("short", carousel.folder / "fetch").failed
+    assert "2 of 2" in carousel("counters", "short")
+
+
 def test_an_owner_who_names_no_campaign_accepts_their_own_and_is_refused_the_others(carousel):
     write(carousel, both_0="half")
     carousel("token", "create", "calib", "--role", "owner", "--to", "calib")

@@ -226,7 +226,7 @@ def outputs(
         books = client.books(campaign)
         answer: dict[str, Any] = {"books": books}
         lines = [views.books(campaign, books, _may_have_unreplaced(client, campaign, books))]
-        lines += (flawed := views.flawed(client.campaign(campaign)))
+        lines += views.flawed(client.campaign(campaign))
         if manifest:
             lines.append(_save_manifest(client, campaign, manifest, since, answer))
         if remainder:
@@ -251,11 +251,11 @@ def outputs(
         if not (manifest or remainder or fetch or link or delete):
             lines.append("--manifest FILE lists them with checksums; --fetch DIR copies them here.")
     common.emit(answer, as_json, "\n".join(lines))
-    if books.lost or (fetch and (answer["fetched"].failed or answer["fetched"].superseded)):
+    results = [answer[it] for it in ("fetched", "linked") if it in answer]
+    has_failed = any(it.failed > it.withheld for it in results)
+    if books.lost or has_failed or (fetch and answer["fetched"].superseded):
         raise typer.Exit(Exit.FAILED)
-    if link and answer["linked"].failed:
-        raise typer.Exit(Exit.FAILED)
-    if (link or (fetch and not unreplaced)) and flawed:
+    if any(it.withheld for it in results):
         raise typer.Exit(Exit.INCOMPLETE)
 
 
@@ -315,7 +315,7 @@ def _delete(
 ) -> Outcome:
     if not agreed.changed:
         return agreed
-    if fetched and fetched.failed > fetched.dropped + fetched.deleted:
+    if fetched and fetched.failed > fetched.dropped + fetched.deleted + fetched.withheld:
         return Outcome(changed=False, message="Nothing was deleted, since the fetch is not whole.")
     # A redo may have superseded more meanwhile, or outputs that were left out may stand again.
     at_most = agreed.tasks if superseded or agreed.unreplaced else None

@@ -169,7 +169,12 @@ def counters(
     """Sum what a campaign's tasks wrote to `$CAROUSEL_COUNTERS`, over the outputs that stand."""
     with common.connect(cluster) as client:
         found = client.counters(campaign)
-    common.emit(found, as_json, views.counters(found) or f"No output of {campaign} has counters.")
+        lines = [views.counters(found) or f"No output of {campaign} has counters."]
+        if found.withheld:
+            lines += ["INCOMPLETE: the sums lack these.", *views.flawed(client.campaign(campaign))]
+    common.emit(found, as_json, "\n".join(lines))
+    if found.withheld:
+        raise typer.Exit(common.Exit.INCOMPLETE)
 
 
 def register(app: typer.Typer) -> None:

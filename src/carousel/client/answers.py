@@ -41,6 +41,7 @@ class Linked(msgspec.Struct, kw_only=True):
     undelivered: int = 0  # outputs, which have no links yet
     remote: int = 0  # files with no link, since their routes lead to no folder
     failed: int = 0  # files that got no link, and outputs that no manifest lists
+    withheld: int = 0  # of those: outputs that are outdated or doubtful
     problems: list[str] = []  # of the first few
 
 
@@ -51,6 +52,7 @@ class Fetched(msgspec.Struct, kw_only=True):
     failed: int = 0  # outputs
     dropped: int = 0  # of those: only the campaign's destination has them now
     deleted: int = 0  # of those: deleted from the nodes, and not delivered
+    withheld: int = 0  # of those: outdated or doubtful
     problems: list[str] = []  # the first few of the others
     superseded: int = 0  # files in the folder that are those of superseded outputs
     superseded_paths: list[str] = []  # the first few

@@ -70,7 +70,8 @@ async def finish(client: "AsyncClient", campaign: str) -> Indexed:
         else:
             rows.append(row)
     with tempfile.TemporaryDirectory(prefix="carousel-") as folder:
-        if (fetched := await client.fetch(campaign, folder, "{attempt}.{file}")).failed:
+        fetched = await client.fetch(campaign, folder, "{attempt}.{file}")
+        if fetched.failed > fetched.withheld:  # whose bundles are named above
             raise Incomplete(f"the lists of {campaign} cannot be fetched: {fetched.problems}")
 
         def read(bundle: str, attempt: int) -> pl.DataFrame:

@@ -692,7 +692,10 @@ class AsyncClient(Requests):
             self._downloaded(roots("committed")) if root else nullcontext(manifest) as valid,
         ):
             stale = Stale(root or campaign, valid, superseded, last)
-            return await fetch.run(self.site, self.role, status.storage, manifest, stale, watch)
+            now = await self.campaign(campaign)  # the manifest has waited for any review
+            done = await fetch.run(self.site, self.role, status.storage, manifest, stale, watch)
+        _count_withheld(done, now)
+        return done
 
     async def link(
         self, campaign: str, folder: Path | str, path: str = DEFAULT_PATH
@@ -716,9 +719,12 @@ class AsyncClient(Requests):
             else nullcontext() as roots,
         ):
             await asyncio.to_thread(layout.check, self.site, books)
-            return await asyncio.to_thread(
+            now = await self.campaign(campaign)
+            done = await asyncio.to_thread(
                 links.link, layout, books, places, detail.manifests, roots
             )
+        _count_withheld(done, now)
+        return done
 
     async def _explained(self, call: Coroutine[Any, Any, T]) -> T:
         """An answer can wait for a storage node, and an alarm then says which and for how long."""
@@ -751,6 +757,15 @@ def _inventory_path(query: api.InventoryQuery | None) -> str:
     keys = msgspec.structs.asdict(query or api.InventoryQuery())
     given = {key: int(x) if x is True else x for key, x in keys.items() if x}
     return f"/v1/inventory?{urlencode(given, doseq=True)}"
+
+
+def _count_withheld(result: answers.Fetched | answers.Linked, status: CampaignStatus) -> None:
+    """A committed output that the manifest leaves out is a failure, or a part passes for all."""
+    for flaw, outputs in (("outdated", status.outdated), ("doubtful", status.doubtful)):
+        if outputs:
+            result.failed += outputs
+            result.withheld += outputs
+            result.problems.append(f"{outputs:,} {flaw}: see `carousel why {status.name}`")
 
 
 def _manifest_path(name: str, inputs: bool, part: api.ManifestPart = "all") -> str:

@@ -14,6 +14,7 @@ from carousel.coordinator.ledger import Pages
 from carousel.core.catalog.account import redo_forgotten
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.campaign import Campaign
+from carousel.core.catalog.records import Flaw, TaskState
 from carousel.core.catalog.ties import head_of
 from carousel.core.outputs import deletion
 from carousel.errors import Conflict, TooLarge
@@ -45,6 +46,9 @@ def add_up(books: manifest.Books, pages: Pages, tasks: TaskBatch) -> Counters:
             near = pl.col("task_id").is_between(int(some.min()), int(some.max()))
             rows = commits.filter(near, campaign=campaign).select("task_id", "counters").collect()
             _add(found, rows["counters"].filter(pl.Series(np.isin(rows["task_id"], some))))
+    # By now the books have each task's latest version.
+    flaws = books.flaws[books.state == TaskState.COMMITTED]
+    found.withheld = int(np.count_nonzero(flaws & int(Flaw.OUTDATED | Flaw.DOUBTFUL)))
     return found
 
 

@@ -128,6 +128,7 @@ class Counters(View, kw_only=True):
     outputs: int = 0
     sums: dict[str, int | Decimal] = {}  # exact. In JSON, one that is not whole is a string
     counted: dict[str, int] = {}  # how many of the outputs have each
+    withheld: int = 0  # further outputs, which are outdated or doubtful. The sums lack them
 
 
 class TrialFailure(View, kw_only=True):
