@@ -48,7 +48,7 @@ def test_a_superseded_file_with_no_successor_no_longer_stands(carousel):
     step(carousel, "picks", "named", files="*.root", keys={"destination": {"url": str(out)}})
     carousel("wait", "picks")
     redo("renamed", "a.root.gz")
-    carousel("wait", "picks")
+    assert "finds no file any more in 1 output" in carousel("wait", "picks", status=7)
     texts = sorted(data.decode() for path, data in standing(out).items() if "picks" in path)
     assert texts == [f"{name} old\n" for name in NAMES[1:]]
     redo("mended", "a.root")

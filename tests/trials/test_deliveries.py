@@ -165,7 +165,7 @@ def test_a_refused_output_that_is_then_lost_is_no_longer_said_to_wait_on_the_nod
 
     note, seen = queue.DeliveryQueue._refuse, Counter()
     monkeypatch.setattr(queue.DeliveryQueue, "_refuse", losing_what_is_refused)
-    for seed in range(24):
+    for seed in (*range(26), 42, 45, 50, 54, 79):  # about one in twelve has a refusal
         trial = Trial(seed, ["delivered", "split"], ["in_the_way"])
         seen += trial.run()
         assert not trial.council.leader.engine.outputs.deliveries.alarms()
