@@ -20,7 +20,7 @@ Model testers followed the manual word for word. They lost 6 of 6 kept outputs i
 
 Only campaigns that could do something unasked are held. Or else a restore would raise an alarm for each of 100,000 ended requests. A `get` is not held: it has no command and no output.
 
-A forgotten `cap` is the one decision of which the nodes do know, since each remembers the total that its share was a part of. The leader takes a lower total from a node whose edition is later than the backup's.
+A forgotten `cap` is the one decision of which the nodes do know, since each is told the latest `cap` and its time. The leader takes a lower cap that is later than the backup's. The first version went by the total of the shares, which stays high while the buffer is full.
 A first thought was to take any lower total. But a node that was away when the cap was raised, before the backup, would then have lowered it.
 
 ## What went wrong

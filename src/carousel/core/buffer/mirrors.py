@@ -57,7 +57,7 @@ class Mirroring:
         self._resting: dict[tuple[Store, int], float] = {}  # until then, no order for that file
         self._awaited = NO_FILES  # hot, and on order: their mirrors are ordered as they arrive
         self._missed_since: dict[tuple[int, frozenset[str]], float] = {}  # by file and nodes
-        self._search_at = -math.inf
+        self._search_at = self._searched_at = -math.inf
         self._seen: object = None
 
     def told(self, store: Store, peer: Peer, news: MirrorsHeld) -> None:
@@ -89,7 +89,8 @@ class Mirroring:
         if is_due or self._seen is None or (len(self._mirrored) and self._seen != self._look()):
             self._review(search=is_due)
             self._seen = self._look()
-        if len(self._mirrored) or self._resting or self._missed_since or not is_due:
+        is_stale = context.now > self._searched_at  # a turn may have several steps
+        if len(self._mirrored) or self._resting or self._missed_since or is_stale:
             context.wake(self._search_at)
 
     @property
@@ -171,7 +172,7 @@ class Mirroring:
         context, claims, stores = self._context, self._files.claims, self._buffer.stores
         staged = np.concatenate([s.table.files() for s in stores if s.node.up] + [NO_FILES])
         pause_s = max(context.durations.mirror_check_s, SEARCH_S_PER_COPY * len(staged))
-        self._search_at = context.now + pause_s
+        self._searched_at, self._search_at = context.now, context.now + pause_s
         self._resting = {key: at for key, at in self._resting.items() if at > context.now}
         hot = staged[claims[staged] >= LEAST_CLAIMS]
         hottest = hot[np.argsort(-claims[hot].astype(np.int64), kind="stable")[:MOST_FILES]]

@@ -64,9 +64,6 @@ class SiteFacts(msgspec.Struct):
     cap: r.CapSet | None = None  # the latest, which overrules cluster.toml
     pools: list[str] = []  # beside those of cluster.toml
     member_index: list[r.MembersIndexed] = []  # the latest last, each blob once
-    # From a restore until a CapSet: the backup's `sharing_edition`. A node that tells a later one
-    # may know of a cap that the backup lacks.
-    cap_in_doubt_after: int | None = None
     level: int = 1  # as in the latest LevelRaised
     evidence: dict[int, Evidence] = {}  # by campaign, of those that have not ended
     set_aside_floor: int = 0  # of the latest SetAside
@@ -85,7 +82,7 @@ class SiteFacts(msgspec.Struct):
 
     def note_capacity(self, record: r.CapSet | r.PoolAdded) -> None:
         if isinstance(record, r.CapSet):
-            self.cap, self.cap_in_doubt_after = record, None
+            self.cap = record
         else:
             self.pools.append(record.name)
 

@@ -743,8 +743,6 @@ class Catalog:
         self.site.earlier_loss_floor = self.site.loss_floor if record.lossless else None
         self.site.restored_floor, self.site.learned_doubt_bytes = record.floor, 0
         self.site.learned_bytes, self.site.learned_doubts = None if record.keeps_shares else 0, {}
-        if record.holds and self.site.cap_in_doubt_after is None:
-            self.site.cap_in_doubt_after = self.site.sharing_edition
         self.site.learned_edition, self.site.sharing_edition = 0, record.floor
         self.site.people.restored(record.at)
         for campaign in self.campaigns:
