@@ -192,6 +192,8 @@ def test_map_reduces_on_the_workers(carousel):
 
     mapped = carousel.client.map(read, files="*", reduce=operator.add)
     assert mapped.result() == carousel.client.mapped(mapped.name).result() == Counter(ALL)
+    mapped.cancel()  # as in a `finally`
+    assert mapped.result() == carousel.client.mapped(mapped.name).result() == Counter(ALL)
     mapped = carousel.client.map(read, files="*", reduce=lambda a, b: a + b, group_by="dataset")
     found = {file.split("/")[1]: sorted(result) for file, result in mapped.items()}
     assert found == {f"run{n}": ALL[n::3] for n in range(3)}

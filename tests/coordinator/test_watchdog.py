@@ -131,3 +131,16 @@ async def test_a_turn_that_waits_for_the_machine_is_not_interrupted(tmp_path, mo
         monkeypatch.setattr(Controls, "command", starved)
         assert (await client.command(PAUSE)).changed
     assert len(terms) == 1
+
+
+async def test_a_crowd_of_short_calls_is_no_long_turn(monkeypatch):
+    async def call():
+        until_s = time.thread_time() + watchdog.LOOK_S
+        while time.thread_time() < until_s:
+            pass
+
+    looks = []
+    monkeypatch.setattr(watchdog.Watchdog, "_look", lambda *_: looks.append(1))
+    with impatient(monkeypatch, 10 * watchdog.LOOK_S), watchdog.Watchdog(is_lone=False).watching():
+        await asyncio.gather(*(call() for _ in range(20)))
+    assert not looks

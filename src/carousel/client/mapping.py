@@ -181,6 +181,9 @@ class Mapped:
             )
 
     def cancel(self) -> None:
+        """A job that is done keeps its results."""
+        if self._client.campaign(self.name).state == "done":
+            return
         for stage in [*self._stages()[:1], self]:
             self._client.command(ChangeCampaign(campaign=stage.name, verb="cancel"))
 

@@ -54,8 +54,10 @@ class Watchdog:
         """The loop must be the main thread's, since only that takes signals."""
         signal.signal(_SIGNAL, self._look)
         self._note_turn()
-        ended = threading.Event()
-        threading.Thread(target=self._watch, args=[ended], name="watchdog", daemon=True).start()
+        loop, ended = asyncio.get_running_loop(), threading.Event()
+        threading.Thread(
+            target=self._watch, args=[loop, ended], name="watchdog", daemon=True
+        ).start()
         try:
             yield
         finally:
@@ -67,10 +69,12 @@ class Watchdog:
         self._too_long = {work: until for work, until in self._too_long.items() if until > now}
         self._tick = asyncio.get_running_loop().call_later(LOOK_S, self._note_turn)
 
-    def _watch(self, ended: threading.Event) -> None:
+    def _watch(self, loop: asyncio.AbstractEventLoop, ended: threading.Event) -> None:
         thread = threading.main_thread().ident or 0
-        clock = time.pthread_getcpuclockid(thread)
+        clock, last_task = time.pthread_getcpuclockid(thread), 0
         while not ended.wait(LOOK_S):
+            if (task := id(asyncio.current_task(loop))) != last_task:  # a crowd is no endless loop
+                self._turned_cpu_s, last_task = time.clock_gettime(clock), task
             used_s = time.clock_gettime(clock) - self._turned_cpu_s
             if used_s > self._longest_s or (self._too_long and used_s > REPEAT_S):
                 signal.pthread_kill(thread, _SIGNAL)
