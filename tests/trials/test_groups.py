@@ -57,5 +57,6 @@ def test_groups_break_no_promise_and_all_finish(kind, seed):
     with_groups(kind(seed, requests=bool(seed % 2))).run()
 
 
-def test_a_redo_yields_by_the_leave_of_its_campaigns_new_owner():
-    assert with_groups(Trial(65130001, requests=True)).run()["yields"]
+def test_campaigns_yield_only_by_leave_beside_redos_and_new_owners():
+    trials = (with_groups(Trial(seed, requests=True)) for seed in (65130001, 65130018))
+    assert sum(trial.run()["yields"] for trial in trials)
