@@ -56,6 +56,7 @@ async def test_a_restore_goes_back_and_says_what_it_lost(tmp_path, size: int, wi
         for keeper in cluster.keepers.values():
             assert keeper.catalog[:-1] == [*saved, b"restored"]
             restored = Restored(len(saved) + 1, report["epoch"], keeps_shares=False, at=ANY)
+            restored.holds = True
             restored.redone = [ANY_CAMPAIGN] * wiped  # nothing is left to tell of redos
             assert restored in keeper.taken
             assert keeper.log.blobs.path(blob).read_bytes() == b"a task list"
