@@ -1272,6 +1272,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [explained-cure-accepts-withdrawn-outputs](explained-cure-accepts-withdrawn-outputs.md) | The printed cure of `redo_unfinished` called withdrawn outputs good |
 | [restore-delivers-what-was-stopped](restore-delivers-what-was-stopped.md) | A restored cluster at once delivered what had been stopped |
 | [held-requests-take-the-reserve](held-requests-take-the-reserve.md) | Three owners' held requests took a healthy production's reserve |
+| [held-task-clogs-a-wide-lane](held-task-clogs-a-wide-lane.md) | One held task stopped a production and a newcomer, with the buffer a fifth full |
+| [idle-lanes-stop-a-newcomer](idle-lanes-stop-a-newcomer.md) | Lanes for tasks that were far off or abandoned stopped a newcomer |
 | [keep-for-lets-held-tasks-fill-the-buffer](keep-for-lets-held-tasks-fill-the-buffer.md) | With `keep_for = "started"`, a sick campaign came to hold the whole buffer |
 | [waiting-request-stops-its-owners-others](waiting-request-stops-its-owners-others.md) | A request that waited for a database stopped its owner's other requests |
 | [one-held-task-holds-a-request-for-good](one-held-task-holds-a-request-for-good.md) | One held task put a request on hold for another request's sake |

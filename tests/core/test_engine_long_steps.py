@@ -58,12 +58,12 @@ def test_the_readers_of_shared_inputs_are_not_all_gone_through_at_once(monkeypat
 @pytest.mark.parametrize("fail_over", [False, True])
 def test_a_search_of_many_steps_finds_each_task_once(fail_over):
     site = Site(tidy(3), portions=Portions(pairs=1))
-    site.submit("scan", [[0, 1, 2]] * 300)
+    site.submit("scan", [[0, 1, 2]] * 2_520)  # a search takes 42 at a time
     site.until(lambda: site.status("scan").committed > 20)
     if fail_over:
         site.fail_over()
     site.finish()
-    assert sorted(run.attempt.task for run in site.runs) == list(range(300))
+    assert sorted(run.attempt.task for run in site.runs) == list(range(2_520))
 
 
 def test_many_missing_files_are_held_with_few_records_and_no_pass_over_the_held(monkeypatch):

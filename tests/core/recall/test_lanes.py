@@ -149,3 +149,46 @@ def test_a_request_that_is_assigned_away_no_longer_counts_for_its_former_owner()
     assert not site.status("look").committed
     site.command(SetOwner(campaign="urgent", owner="bob"))
     ends(site, "look", 5_000)
+
+
+def site_with_large_files(large):
+    """`large` gives their sizes, in usual files."""
+    sizes = [large.get(file, 1) * FILE_BYTES for file in range(700)]
+    return new_site(inventory([file // 300 for file in range(700)], sizes))
+
+
+@pytest.mark.parametrize("abandon", [False, True])
+def test_no_lane_is_kept_for_a_large_task_that_is_far_off_or_abandoned(abandon):
+    site = site_with_large_files({200: 40, 500: 40, 600: 25, 601: 25})
+    for owner, first in (("ann", 0), ("bob", 300)):
+        tasks = each(range(first, first + 201))
+        site.submit_as(owner, owner, tasks, 10**6, max_running=1, pools=["grid"])
+        site.wait(500)
+        if abandon:
+            site.tell(owner, "abandon", [200])
+    site.submit_as("cy", "new", each([600, 601]), pools=["grid"])
+    ends(site, "new", 5_000)
+
+
+def production_with_a_held_task(held, last):
+    site, end = site_with_large_files({600: 30, 601: 30}), held + 100
+    tasks = [list(range(held)), *each(range(held, end)), list(range(end, end + last))]
+    site.submit_as("ann", "reco", tasks, 20, {0: FOR_GOOD}, retries=0, pools=["grid"])
+    site.until(lambda: held_files(site), 5_000)
+    return site
+
+
+@pytest.mark.parametrize("fail_over", [False, True])
+def test_a_large_task_that_fits_beside_a_held_one_runs(fail_over):
+    site = production_with_a_held_task(20, 75)
+    if fail_over:
+        site.fail_over()
+    site.until(lambda: site.fates["reco", "committed"] == 101, 20_000)
+
+
+@pytest.mark.parametrize("last", [75, 85])
+def test_a_lane_that_a_held_task_clogs_does_not_stop_a_newcomer(last):
+    site = production_with_a_held_task(20, last)
+    site.wait(5_000)
+    site.submit_as("bob", "new", each([600, 601]), pools=["grid"])
+    ends(site, "new", 5_000)

@@ -30,7 +30,7 @@ from carousel.core.recall.steering.scale import Scale
 from carousel.protocol.listing import bytes_of
 
 DOOR = 1 / 16  # of the cap
-WIDE = 1 / 8  # of the cap: a larger lane is kept only while the guard lets its campaign use it
+WIDE = 1 / 8  # of the cap: a larger lane is kept only while its campaign can use it
 CROWD = 128  # campaigns: for each so many, the looks at wide lanes are spaced further
 MAX_WALKED = 2**12  # inputs of one chain at a time, and one task's more
 
@@ -59,6 +59,10 @@ class Lanes:
     def door_bytes(self) -> float:
         return DOOR * self._scale.cap_bytes
 
+    @property
+    def _wide_bytes(self) -> float:
+        return WIDE * self._scale.cap_bytes
+
     def kept_from(self, need: Need | None) -> float:
         """Return the free room that is not the campaign's to book."""
         kept_bytes = self._book.unused_bytes + self._wished_bytes + self.door_bytes
@@ -71,6 +75,8 @@ class Lanes:
         if not self.takes(need, task, new):
             return False
         lane, size_bytes = self._book.of(need), sum(map(self._files.size.item, new))
+        if not need.has_opened:
+            self._fit_to(need, task)
         if lane.chain is need and need.queue.id in self._chains:
             self._walk(need, lane)
         if self.are_laid and lane.size_bytes < self._size_for(need) and self._may_open(need, task):
@@ -105,7 +111,7 @@ class Lanes:
         self._book.of(need).is_barred = shares or cause not in (Cause.ROOM, Cause.TURN)
 
     def covers(self, need: Need) -> bool:
-        """Return whether the campaign has a lane that is large enough for all that it has left."""
+        """Return whether the campaign has a lane that is as large as it needs."""
         lane = self._book.lanes.get(holder_of(need))
         return bool(lane and lane.size_bytes >= self._size_for(need) > 0)
 
@@ -121,6 +127,7 @@ class Lanes:
         """Call this as a task opens. A lane is filled first, so a busy one keeps no room idle."""
         lane = self._book.of(need)
         lane.is_barred = need.shares_next = need.is_out_of_turn = False
+        self._fit_to(need, task)
         if lane.used_bytes < max(lane.size_bytes, self._size_for(need)):
             new = self._books.unbooked(need.queue.campaign.inputs(task))
             if new and self.takes(need, task, new):
@@ -147,14 +154,26 @@ class Lanes:
         return next((it for it in owners if it is not need and not _is_well(it)), None)
 
     def _size_for(self, need: Need) -> int:
-        """Return the most that the campaign needs at once, if its tasks run one by one."""
+        """Return the most that the campaign needs at once, if its tasks run one by one.
+
+        A wide task that is above the mean counts only in its turn, so no room idles for it.
+        Without a backlog the campaign may soon come to it, and twice the width is allowed.
+        """
         if not need.index:
             return 0
         if chain := self._chains.get(need.queue.id):
             return max(chain.width_from(need.order.at if need.order else 0), 1)
         if self._is_chain(need):
             return math.ceil(need.queue.campaign.facts.input_bytes * need.queue.distinct)
-        return need.index.largest_bytes
+        largest_bytes = need.index.largest_bytes
+        if largest_bytes <= self._wide_bytes * (1 if need.backlog_bytes else 2):
+            return largest_bytes
+        usual_bytes = max(int(self.door_bytes), math.ceil(need.queue.task_bytes))
+        return min(largest_bytes, max(usual_bytes, need.latest_bytes))
+
+    def _fit_to(self, need: Need, task: int) -> None:
+        if need.index and need.index.largest_bytes > self._wide_bytes:
+            need.latest_bytes = sum(map(self._files.size.item, need.queue.campaign.inputs(task)))
 
     def _widen(self, need: Need, lane: Lane, free_bytes: float) -> int:
         """Make the lane large enough for the campaign, or return what it lacks for that."""
@@ -235,7 +254,7 @@ class Lanes:
             return True
         if need.shares_next:
             return False
-        is_wide = self._size_for(need) > WIDE * self._scale.cap_bytes
+        is_wide = self._size_for(need) > self._wide_bytes
         if need.refusal and need.refusal.cause in (Cause.SHARER, Cause.LIBRARY):
             other = need.refusal.whose
             if is_wide or other is need or not _is_well(other):
@@ -255,6 +274,9 @@ class Lanes:
         short, self._has_wide = list[Need](), False
         for needs in by_holder.values():
             lane, able = book.of(needs[0]), list(filter(self._wants_a_lane, needs))
+            if self._is_clogged(lane, needs):
+                book.resize(lane, 0)
+                book.empty(lane)
             for need in filter(self._is_chain, able):
                 if self._claim(need) and need.queue.id in self._chains:
                     self._walk(need, lane)
@@ -303,6 +325,14 @@ class Lanes:
             cost_bytes = lane.size_bytes - lane.unused_bytes
             if free_bytes - cost_bytes >= self.kept_from(None) and not all(map(_is_well, needs)):
                 self._book.empty(lane)
+
+    def _is_clogged(self, lane: Lane, needs: list[Need]) -> bool:
+        """Return whether held files keep a wide lane from use. It is then laid anew, if it fits."""
+        if not lane.used_bytes or lane.size_bytes <= self._wide_bytes:
+            return False
+        if (lane.chain and _can_go_on(lane.chain)) or any(it.has_opened for it in needs):
+            return False
+        return any(it.queue.held for it in needs)
 
     # Room that is lost.
 

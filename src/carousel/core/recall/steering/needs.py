@@ -137,6 +137,7 @@ class Need:
     stuck_bytes: float = 0  # the part of its backlog that is over those, at the last tick
     parent_bytes: float = 0  # a step's staged files that wait for its parent's tasks
     counted_bytes: float = 0  # of its commits, those that its account has been credited with
+    latest_bytes: int = 0  # of the task that it last opened, or asked for with nothing open
     shares_next: bool = False  # with nothing open, it lacked room for files that others would keep
     is_out_of_turn: bool = False  # the guard has refused it since it last opened a task
     is_in_lane: bool = False  # the files that it had on disk have been offered to its lane
