@@ -14,7 +14,7 @@ import msgspec
 from carousel.common import files
 from carousel.common.threads import Threads
 from carousel.protocol.storage import Sharing
-from carousel.storage.old_copies import OLD_FILE
+from carousel.storage.old_copies import old_sharing
 
 log = logging.getLogger(__name__)
 
@@ -29,8 +29,10 @@ class LastShare:
         with contextlib.suppress(OSError, ValueError, msgspec.DecodeError):
             share, _, joining = path.read_bytes().partition(b"\n")
             self.joining = int(joining or 0)
-            stored = self._sharing_path if self._sharing_path.exists() else path.with_name(OLD_FILE)
-            self.sharing = msgspec.json.decode(stored.read_bytes(), type=Sharing)
+            if self._sharing_path.exists():
+                self.sharing = msgspec.json.decode(self._sharing_path.read_bytes(), type=Sharing)
+            else:
+                self.sharing = old_sharing(path.parent)
             self.share_bytes = int(share)  # it proves nothing without the other
         self._saved_sharing = self.sharing
 

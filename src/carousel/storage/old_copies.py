@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from carousel.protocol import editions
+from carousel.protocol.storage import Sharing
 from carousel.storage.copy_table import Records
 
 OLD_FILE = "sharing"  # in the node's folder. Those releases wrote it, and it is never written again
@@ -20,10 +21,20 @@ class _OldSharing(msgspec.Struct, array_like=True):
     voids: tuple[tuple[int, int, int], ...] = ()  # copies below a floor, from one file to another
 
 
+def _read(node_folder: Path) -> _OldSharing:
+    return msgspec.json.decode((node_folder / OLD_FILE).read_bytes(), type=_OldSharing)
+
+
+def old_sharing(node_folder: Path) -> Sharing:
+    """The file's further fields are not those of a `Sharing`."""
+    known = _read(node_folder)
+    return Sharing(known.total_bytes, known.nodes, known.edition)
+
+
 def give_editions(records: Records, node_folder: Path) -> None:
     """Set the edition of each record that has none, from what the node then knew."""
     try:
-        known = msgspec.json.decode((node_folder / OLD_FILE).read_bytes(), type=_OldSharing)
+        known = _read(node_folder)
     except (OSError, msgspec.DecodeError):
         return
     is_old = records["edition"] == editions.UNKNOWN
