@@ -22,3 +22,5 @@ Such an output was committed, its input was deleted, and no reader could ever ac
 
 **What is still given up.** A node does not notice a worker that has the right bytes and miscalculates their SHA-256, as a faulty processor might. That output commits, and fails its first reading or scrub on both nodes, as if both copies had rotted.
 No wrong bytes pass, since every reader checks the SHA-256. Outputs of up to 64 KiB, those of a batch, and copies between nodes are checked by SHA-256 on arrival.
+
+**Withdrawn.** That was a way to lose an output, so [nodes check the SHA-256 again](bugs/miscalculated-sum-commits.md). This design was last in `81d249f5`.

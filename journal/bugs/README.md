@@ -1317,3 +1317,4 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [remounted-destination-gets-no-turn](remounted-destination-gets-no-turn.md) | A destination got nothing after its hung mount was replaced |
 | [fetch-of-a-redo-removes-other-tasks-files](fetch-of-a-redo-removes-other-tasks-files.md) | A redo's `--fetch --overwrite` removed other tasks' old files |
 | [accept-all-passes-over-a-held-campaign](accept-all-passes-over-a-held-campaign.md) | `accept --all` passed over a held campaign, and exited with 0 |
+| [miscalculated-sum-commits](miscalculated-sum-commits.md) | An output with a miscalculated SHA-256 committed, and could never be read |

@@ -11,12 +11,10 @@ import zlib
 from contextlib import closing
 
 import pytest
-from xxhash import xxh3_128
 
 from carousel.errors import BadInput, Corrupt
 from carousel.net import security, steps, transfer_pool
 from carousel.net.line import FRAME_LENGTH, Broken, Line, Tls
-from carousel.net.xxh3 import Xxh3
 from tests.support.sites import make_site, until
 
 DATA = random.Random(5).randbytes(1_300_001)
@@ -87,13 +85,13 @@ async def test_a_files_trouble_is_not_blamed_on_the_line(run, ends, tmp_path):
 )
 async def test_no_piece_gets_past_the_declared_size(run, ends, tmp_path, end, error):
     path, body = tmp_path / "file", length(9) + DATA[:9] + length(len(DATA) - 9) + DATA[9:] + end
-    pieces = steps.pieces(len(DATA), (xxh3 := Xxh3()).state)
+    pieces = steps.pieces(len(DATA))
     coming = asyncio.create_task(run(ends[0], steps.create(str(path), 1), pieces))
     await run(ends[1], steps.send(body))
     ends[1].shut(socket.SHUT_WR)
     came = await coming
     assert isinstance(came.error, error or type(None)) and path.read_bytes() == DATA
-    assert error or (came.size, xxh3.digest()) == (len(DATA), xxh3_128(DATA).digest())
+    assert error or came.size == len(DATA)
 
 
 async def test_a_frame_is_read_only_if_it_fits_and_silence_ends_the_wait(run, ends):

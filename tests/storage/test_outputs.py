@@ -323,6 +323,14 @@ async def test_a_node_that_cannot_start_on_a_full_disk_says_so(tmp_path, monkeyp
         outputs.Outputs(tmp_path, 1_000, print)
 
 
+async def test_a_large_output_whose_worker_has_miscalculated_its_sum_is_refused(rig, tmp_path):
+    (tmp_path / "out").write_bytes(LARGE)
+    wrong = survey(tmp_path, ["out"])._replace(sha256=bytes(32))
+    with pytest.raises(Corrupt):
+        await rig.worker.store_files(KEY, tmp_path, ["out"], known=wrong)
+    assert await rig.listing("s1") == await rig.listing("s2") == await rig.listing("s3") == []
+
+
 @pytest.mark.parametrize("size_bytes", [100_000, 9_000_000])
 async def test_a_large_output_that_changes_after_it_was_hashed_is_refused(
     rig, tmp_path, size_bytes

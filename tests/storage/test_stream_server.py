@@ -13,6 +13,7 @@ from carousel.protocol.storage import OutputKey
 from carousel.storage import stream_server
 from carousel.storage.output_index import OutputIndex
 from carousel.transfer import wire
+from carousel.transfer.batcher import Batcher
 from carousel.transfer.survey import survey_of_bytes
 from tests.support.sites import make_site, until
 from tests.support.sizes import LARGE, SMALL, both_sizes
@@ -51,8 +52,8 @@ def hold_commits(monkeypatch, name: str) -> tuple[threading.Event, list[int]]:
 @pytest.fixture
 def at_disk(monkeypatch) -> list:
     """It grows with each output that has all come."""
-    come, wait = [], stream_server.StreamServer._await
-    monkeypatch.setattr(stream_server.StreamServer, "_await", lambda *a: come.append(1) or wait(*a))
+    come, add = [], Batcher.add
+    monkeypatch.setattr(Batcher, "add", lambda *a: come.append(1) or add(*a))
     return come
 
 

@@ -26,10 +26,10 @@
 #endif
 
 enum { SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME,
-       SEND_BODY, FILL_BODY, TAKE_PAGES, HASH };
+       SEND_BODY, FILL_BODY, TAKE_PAGES };
 /* Troubles. A positive one is a file's errno. */
 enum { HUNG_UP = -1, STALLED = -2, MISMATCH = -3, BAD_PIECE = -4, TOO_LONG = -5, FORGED = -6 };
-enum { VERSION = 9, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
+enum { VERSION = 10, MOST_STEPS = 99, CACHED_BYTES = 1 << 18, STACK_BYTES = 1 << 20 };
 /* So many bytes of TLS records are read at once, in a stream that is longer than the least. */
 enum { GATHERED_BYTES = 1 << 17, LEAST_GATHERED_BYTES = 1 << 17, MOST_RECORD_BYTES = 19 << 10 };
 enum { SPACE_BYTES = CACHED_BYTES + GATHERED_BYTES };
@@ -47,7 +47,6 @@ static struct {
     void *(*buffer_over)(const void *data, int size);
     long (*set_result_at_end)(void *buffer, int result);
     uint32_t (*adler32)(uint32_t sum, const void *data, uint32_t size);
-    int (*xxh3)(void *state, const void *data, size_t size);
 } lent;
 
 /* As in open_data.py. */
@@ -78,7 +77,6 @@ typedef struct Runner {
     char *space;
     char *pages; /* if not NULL, what is appended is put in this mapping of the file */
     int report_to, socket, ticks, step_count, file, owns_file, is_gathering;
-    void *xxh3; /* if not NULL, what is kept is added to this state, and not to the adler32 */
     void *tls;
     Tagging *tagging; /* if bodies go by the open data channel */
     Step steps[MOST_STEPS];
@@ -289,8 +287,7 @@ static int append(Runner *r, const char *data, int64_t size) {
 }
 
 static int keep(Runner *r, const char *data, int64_t size) {
-    if (r->xxh3) lent.xxh3(r->xxh3, data, size);
-    else r->outcome.adler32 = lent.adler32(r->outcome.adler32, data, (uint32_t)size);
+    r->outcome.adler32 = lent.adler32(r->outcome.adler32, data, (uint32_t)size);
     return append(r, data, size);
 }
 
@@ -355,11 +352,7 @@ static int take_step(Runner *r, Step *step) {
         r->outcome.adler32 = (uint32_t)step->number;
         result = keep(r, step->data, step->length);
         return result ? result : pour(r, step->size - step->length, keep);
-    case HASH:
-        r->xxh3 = step->data;
-        return 0;
     case PIECES:
-        r->xxh3 = step->data;
         return pour_pieces(r, step->size);
     case SYNC:
         return fsync(r->file) ? errno : 0;
@@ -440,7 +433,7 @@ static int brief(Runner *r, PyObject *line, PyObject *rows) {
     for (int n = 0; n < r->step_count; n++)
         if (!parse_step(PyTuple_GetItem(rows, n), &r->steps[n])) return 0;
     r->tls = (void *)(uintptr_t)tls, r->pages = NULL, r->file = -1, r->owns_file = r->is_gathering = 0;
-    r->tagging = (Tagging *)(uintptr_t)tagging, r->xxh3 = NULL, r->outcome = (Outcome){0};
+    r->tagging = (Tagging *)(uintptr_t)tagging, r->outcome = (Outcome){0};
     return r->step_count >= 0;
 }
 

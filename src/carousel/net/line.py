@@ -29,7 +29,6 @@ from carousel.net import proxy as proxies
 from carousel.net.native import ffi as _ffi
 from carousel.net.native import lib as _lib
 from carousel.net.steps import Broken as Broken
-from carousel.net.xxh3 import Xxh3
 
 if NATIVE := native.IS_LOADED:
     from carousel.net._transfer_pool import take
@@ -348,7 +347,7 @@ class Line:
         return size, adler32
 
     def _pour_natively(self, left_bytes: int, sink: Sink) -> bool:
-        if not (NATIVE and isinstance(sink, FileSink) and isinstance(sink.digest, Adler32 | Xxh3)):
+        if not (NATIVE and isinstance(sink, FileSink) and isinstance(sink.digest, Adler32)):
             return False
         # A long stream's end goes apart, since only there must each packet wake the reader.
         end_bytes = WAKE_BYTES + 2 * RECORD_BYTES if left_bytes > PIECE_BYTES else 0
@@ -358,10 +357,7 @@ class Line:
         address, digest = sink.address(size), sink.digest
         target: steps.Step = (steps.TAKE_PAGES, b"", 0, address)
         target = target if address else steps.take_file(sink.file.fileno())
-        if isinstance(digest, Xxh3):
-            self._take(target, (steps.HASH, digest.state, 0, 0), steps.pour(b"", size))
-        else:
-            _, digest.value = self._take(target, steps.pour(b"", size, digest.value))
+        _, digest.value = self._take(target, steps.pour(b"", size, digest.value))
         if address:
             sink.file.seek(size, io.SEEK_CUR)
         self.moved_bytes += size

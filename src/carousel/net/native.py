@@ -6,12 +6,11 @@ import struct
 from typing import Any
 
 from cryptography.hazmat.bindings._rust import _openssl
-from xxhash import _xxhash  # type: ignore[attr-defined]
 from zlib_ng import zlib_ng
 
 from carousel.common import streams
 
-VERSION = 9  # of _transfer_pool.c. A build of another, left in a checkout, is not used
+VERSION = 10  # of _transfer_pool.c. A build of another, left in a checkout, is not used
 SUMMED_BYTES = 256 << 20  # in one call
 _TLS_FUNCTIONS = (
     *("SSL_read", "SSL_write", "SSL_get_error", "ERR_clear_error", "SSL_set_fd", "SSL_set_bio"),
@@ -36,10 +35,9 @@ try:
     from carousel.net._transfer_pool import lend, sum_file
 
     _tls = [address(ffi.addressof(lib, name)) for name in _TLS_FUNCTIONS]
-    _sums = [_exported(zlib_ng, "zng_adler32"), _exported(_xxhash, "XXH3_128bits_update")]
-    _functions = [*_tls, *_sums]
+    _functions = [*_tls, _exported(zlib_ng, "zng_adler32")]
     lend(VERSION, struct.pack(f"{len(_functions)}P", *_functions))
-    IS_LOADED = all(_sums)
+    IS_LOADED = all(_functions)
 except (ImportError, TypeError):
     IS_LOADED = False
 

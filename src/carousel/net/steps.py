@@ -13,8 +13,7 @@ from carousel.errors import BadInput, CarouselError, Corrupt
 SEND, READ, FILL, FRAME, OPEN, TAKE, SEND_FILE, CREATE, POUR, PIECES, SYNC, RENAME = range(12)
 # Only `Line` takes these, and only natively. The first two move memory over the open data channel.
 # After the third, `pour` writes to a mapping of the file, at the address in the step's number.
-# After the fourth, `pour` adds to the XXH3 state in the step's data, and not to an adler32.
-SEND_BODY, FILL_BODY, TAKE_PAGES, HASH = range(12, 16)
+SEND_BODY, FILL_BODY, TAKE_PAGES = range(12, 15)
 HUNG_UP, STALLED, MISMATCH, BAD_PIECE, TOO_LONG, FORGED = range(-1, -7, -1)
 ANY_SIZE = -1
 # As the native module gives it: transfer, size, steps done, trouble and adler32.
@@ -100,9 +99,9 @@ def pour(start: bytes | memoryview, size_bytes: int, adler32: int = 1) -> Step:
     return POUR, start, size_bytes, adler32
 
 
-def pieces(most_bytes: int, xxh3_state: bytes | memoryview) -> Step:
-    """Hash pieces and write them to the file. Each follows its length. An empty one is the end."""
-    return PIECES, xxh3_state, most_bytes, 0
+def pieces(most_bytes: int) -> Step:
+    """Write pieces to the file. Each follows its length. An empty one is the end."""
+    return PIECES, b"", most_bytes, 0
 
 
 def sync() -> Step:

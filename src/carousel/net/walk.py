@@ -9,7 +9,6 @@ from carousel.errors import CarouselError
 from carousel.net import steps
 from carousel.net.line import FRAME_LENGTH, Line
 from carousel.net.steps import Outcome, Step
-from carousel.net.xxh3 import Xxh3
 
 
 def take_all(line: Line, transfer: tuple[Step, ...]) -> Outcome:
@@ -62,15 +61,15 @@ class _Walk:
             sink(data)
             line.pour(size - len(data), sink)
         elif kind == steps.PIECES:
-            self._pour_pieces(size, Xxh3(data))
+            self._pour_pieces(size)
         elif kind == steps.SYNC:
             os.fsync(self._file.fileno())
         elif kind == steps.RENAME:
             _require(self.adler32.value == number, steps.MISMATCH)
             os.rename(self._file.name, bytes(data))
 
-    def _pour_pieces(self, most_bytes: int, digest: Xxh3) -> None:
-        sink = streams.PacedSink(self._file, digest, most_bytes)
+    def _pour_pieces(self, most_bytes: int) -> None:
+        sink = streams.PacedSink(self._file, self.adler32, most_bytes)
         space = memoryview(bytearray(FRAME_LENGTH.size))
         while True:
             self._line.fill(space)

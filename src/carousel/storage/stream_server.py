@@ -12,9 +12,12 @@ from collections.abc import Coroutine
 from contextlib import suppress
 from functools import partial
 from io import FileIO
+from pathlib import Path
 from socket import SHUT_WR
 from typing import Any, NoReturn, TypeVar
 
+from carousel.common import waits
+from carousel.common.streams import sha256_of
 from carousel.errors import CarouselError, Corrupt, NotFound, Unavailable
 from carousel.net import steps
 from carousel.net.line import Broken
@@ -22,7 +25,6 @@ from carousel.net.open_data import TrustedNetworks
 from carousel.net.security import PERSONAL_PREFIX
 from carousel.net.steps import Outcome, Step
 from carousel.net.transfer_pool import TransferPool
-from carousel.net.xxh3 import Xxh3
 from carousel.storage.batch_streams import BatchServer
 from carousel.storage.buffer import Buffer
 from carousel.storage.download_turns import DownloadTurns
@@ -181,11 +183,13 @@ class StreamServer:
             return await self._await(pipe, verdict)
         with self._outputs.drafting(put.key, size, put.sha256, new=True) as (draft, commit):
             go_ahead = steps.send(framed(wire.Reply(open_key=self._open(pipe, size))))
-            create, fill = steps.create(draft, size), steps.pieces(size, (xxh3 := Xxh3()).state)
+            create, fill = steps.create(draft, size), steps.pieces(size)
             came = await self._run(pipe, create, go_ahead, fill, steps.sync())
             if came.error:
                 raise came.error
-            commit((came.size, xxh3.digest()) == (size, put.xxh3), verdict.give)
+            # No cheaper sum will do: the worker may have miscalculated the one that readers check.
+            sha256 = await self._busy(pipe, waits.in_thread(partial(sha256_of, Path(draft))))
+            commit((came.size, sha256) == (size, put.sha256), verdict.give)
             await self._await(pipe, verdict)
 
     def _open(self, pipe: Pipe, size_bytes: int) -> bytes:

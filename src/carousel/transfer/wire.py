@@ -106,15 +106,12 @@ class FindCopy(_Request):
 
 
 class PutOutput(_Request):
-    """A small output comes as `data`. A large one's bytes follow the first reply of a stream, and
-    the node checks their XXH3-128 in place of their `sha256`. See journal/one-pass-of-sha-256.md.
-    """
+    """A small output comes as `data`. A large one's bytes follow the first reply of a stream."""
 
     key: OutputKey
     size: Number
     sha256: bytes
     data: bytes = b""
-    xxh3: bytes = b""
 
 
 class GetCopies(_Request):
