@@ -110,7 +110,7 @@ Three trials passed all their rules, but no longer reached the rare event that t
 
 | Test | Event | Added |
 | --- | --- | --- |
-| `test_riders.py`, early tasks under faults | an early task of a redo, in 4 of about 160 seeds | 22, 68, 72, 78 |
+| `test_riders.py`, early tasks under faults | an early task of a redo, in 4 of about 160 seeds | 22, 68, 72, 78, and after the next change of the lanes 138, 208, 220 |
 | `test_deliveries.py`, a refused output that is lost | a refusal | 24, 25, 42, 45, 50, 54, 79 |
 | `test_groups.py`, yields by leave | a yield | 65130018 |
 

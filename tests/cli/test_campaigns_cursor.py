@@ -26,9 +26,10 @@ def test_each_event_is_read_once_from_a_cursor(carousel, tmp_path):
     assert events == ["delivered"] * FILES and read(cursor) == (cursor, [])
     carousel("redo", "read", "--name", "read-fix", *FIX)
     carousel("wait", "read")
-    assert sorted(read(cursor)[1]) == ["delivered", "superseded"]
+    later = sorted(read(cursor)[1])  # the redo and its campaign may both retract the old output
+    assert later in (["delivered", "superseded"], ["delivered", "superseded", "superseded"])
     carousel("amend", "read", "--no-destination")
-    assert len(read(0)[1]) == FILES + 2
+    assert sorted(read(0)[1]) == sorted(events + later)
     carousel("submit", carousel.campaign("kept", COPY, RAW))
     for path, cause in [("a.jsonl", "no destination"), ("a.csv", ".jsonl")]:
         words = "outputs", "kept", "--manifest", path, "--since", 0

@@ -168,5 +168,5 @@ def test_a_step_may_not_use_up_the_outputs_of_another_owner(carousel):
     told = carousel("decisions", "parts")
     assert "KEY" in told and "hush" not in told
     carousel("outputs", "parts", "--delete", "--yes", "-c", "calib")
-    redo = ("redo", "whole", "--name", "again", "--task", 0, "--yes", "-c", "survey")
+    redo = ("redo", "whole", "--name", "anew", "--task", 0, "--yes", "-c", "survey")
     assert "belongs to calib" in carousel(*redo, status=FORBIDDEN)

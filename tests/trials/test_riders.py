@@ -131,6 +131,6 @@ def test_steps_with_shared_files_end():
 def test_early_tasks_run_under_faults():
     """Under one seed in ten has a redo that is turned away while a step waits for it."""
     seeds = {0: True, 30: True, 54: True, 60: True, 3: False}  # each: whether it has requests
-    seeds |= dict.fromkeys((22, 68, 72, 78), True)
+    seeds |= dict.fromkeys((22, 68, 72, 78, 138, 208, 220), True)
     trials = (CrowdedRedoTrial(n, libraries=n % 5 == 0, requests=its) for n, its in seeds.items())
     assert sum((trial.run() for trial in trials), Counter())["early tasks of a redo"]
