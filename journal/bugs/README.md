@@ -1314,6 +1314,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [watchdog-blames-a-crowd](watchdog-blames-a-crowd.md) | The watchdog took a crowd for one long turn |
 | [cancel-after-result-spoils-a-reduction](cancel-after-result-spoils-a-reduction.md) | `cancel()` spoiled the result of a finished reduction |
 | [open-finds-of-an-operator](open-finds-of-an-operator.md) | Four finds about drains, the cap and a moved leader (open) |
+| [order-after-a-silence-freezes-the-node](order-after-a-silence-freezes-the-node.md) | An order after a silence froze the storage node |
 | [subshell-failure-passes-as-an-answer](subshell-failure-passes-as-an-answer.md) | A subshell's own failure passed for `grep -q`'s answer |
 | [remounted-destination-gets-no-turn](remounted-destination-gets-no-turn.md) | A destination got nothing after its hung mount was replaced |
 | [fetch-of-a-redo-removes-other-tasks-files](fetch-of-a-redo-removes-other-tasks-files.md) | A redo's `--fetch --overwrite` removed other tasks' old files |

@@ -115,7 +115,7 @@ FORKS = """
 import os, threading
 threading.Thread(target=threading.Event().wait, daemon=True).start()
 os.system('echo $PPID > "$PIDS.new"; mv "$PIDS.new" "$PIDS"')
-while os.system('kill -CONT $PPID; [ -e "$PIDS.go" ]'):
+while os.system('kill -CONT $PPID') or not os.path.exists(os.environ["PIDS"] + ".go"):
     pass
 print()
 """

@@ -84,9 +84,9 @@ class Exporter:
         answer = delivery if isinstance(order, m.DeliverOutputs) else m.OrderDone(order.token)
         try:
             async with self._turns.turn(it.url for it in work.targets.values()):
-                if not goes_on():
+                # `wanted` may wait for the leader's next word, which only the loop can hear.
+                if not await asyncio.wrap_future(work.threads.started().submit(goes_on)):
                     raise Unavailable("the order is no longer wanted")
-                work.threads.started()
                 answer = await self._do(work, order, delivery)
         except Exception as error:  # the stores' libraries raise all kinds
             answer.outage, delivery.refused = _cause(error), []
