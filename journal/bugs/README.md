@@ -1320,3 +1320,5 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [fetch-of-a-redo-removes-other-tasks-files](fetch-of-a-redo-removes-other-tasks-files.md) | A redo's `--fetch --overwrite` removed other tasks' old files |
 | [accept-all-passes-over-a-held-campaign](accept-all-passes-over-a-held-campaign.md) | `accept --all` passed over a held campaign, and exited with 0 |
 | [miscalculated-sum-commits](miscalculated-sum-commits.md) | An output with a miscalculated SHA-256 committed, and could never be read |
+| [request-ends-as-the-shutdown-times-out](request-ends-as-the-shutdown-times-out.md) | A request that ended as the shutdown timed out left a traceback |
+| [doctored-recall-passes-for-a-hand-over](doctored-recall-passes-for-a-hand-over.md) | The checker's test failed now and then, with the judge right |

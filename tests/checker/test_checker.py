@@ -64,10 +64,14 @@ def sample(at, **fields):
     return {"kind": "buffer", "at": at, "since": at - 0.001, **blank, **fields}
 
 
-def an_early_delete(rows):
-    run, file = longest_run(rows)
+def forget_copies(rows, file):
     for row in of(rows, "buffer"):
         row["came"], row["went"] = ([f for f in row[k] if f != file] for k in ("came", "went"))
+
+
+def an_early_delete(rows):
+    run, file = longest_run(rows)
+    forget_copies(rows, file)
     rows += [sample(run["at"], came=[file]), sample(run["at"] + 0.01, went=[file])]
 
 
@@ -228,7 +232,9 @@ def a_loss_in_no_manifest(rows):
 
 
 def a_second_recall(rows):
+    """Without the real copy, which a node that has only just come back may hand over."""
     run, file = longest_run(rows)
+    forget_copies(rows, file)
     rows += [sample(run["at"] + n / 100, node=f"s{8 + n}", came=[file]) for n in (0, 1)]
 
 
@@ -336,8 +342,7 @@ def an_early_delete_in_a_redo(rows):
     # The redo may have ended before its answer came. No moment would then surely have a claim.
     last["committed_at"] = max(last["committed_at"], h.redo(plan)["at"] + 0.25)
     middle, file = (h.redo(plan)["at"] + last["committed_at"]) / 2, plan["tasks"][last["task"]]
-    for row in of(rows, "buffer"):
-        row["came"], row["went"] = ([n for n in row[key] if n != file] for key in ("came", "went"))
+    forget_copies(rows, file)
     rows += [sample(middle - 0.002, came=[file]), sample(middle, went=[file])]
     rows[:] = [row for row in rows if row["kind"] not in ("begin", "request")]
 

@@ -167,3 +167,26 @@ def test_the_kernel_gives_up_a_connection_that_died_in_silence_within_a_minute()
         idle_s, apart_s, probes = (made.getsockopt(socket.IPPROTO_TCP, x) for x in options)
         assert made.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
         assert idle_s + apart_s * probes < 60
+
+
+@pytest.mark.parametrize("turns", range(12))
+async def test_a_request_may_end_in_any_turn_of_a_shutdown(site, monkeypatch, caplog, turns):
+    monkeypatch.setattr(http, "SHUTDOWN_TIMEOUT_S", 1e-9)  # so it runs out in the next turn
+    begun, stopping = asyncio.Event(), asyncio.Event()
+
+    async def linger(request):
+        begun.set()
+        await stopping.wait()
+        for _ in range(turns):
+            await asyncio.sleep(0)
+        return web.Response()
+
+    app, listener = http.application(site, lambda _: http.PUBLIC), site.coordinator("c1")
+    app.add_routes([web.get("/", linger)])
+    async with aiohttp.ClientSession() as session:
+        async with http.serve(app, site, listener):
+            asking = asyncio.create_task(call(session, site.url(listener)))
+            await begun.wait()
+            stopping.set()
+        await asyncio.gather(asking, return_exceptions=True)
+    assert not [record for record in caplog.records if record.exc_info]

@@ -102,6 +102,14 @@ class Connection(web.RequestHandler):
         # A WebSocket's heartbeat makes a cycle, which would keep the TLS buffers for minutes.
         self._data_received_cb = None
 
+    async def shutdown(self, timeout: float | None = SHUTDOWN_TIMEOUT_S) -> None:
+        # aiohttp's own wait fails if the request ends in the turn in which the time runs out.
+        self._force_close = True
+        if self._request_in_progress and self._task_handler:
+            await asyncio.wait([self._task_handler], timeout=timeout)
+        self._request_in_progress = False
+        await super().shutdown(timeout)
+
     def handle_error(
         self,
         request: web.BaseRequest,
