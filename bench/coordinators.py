@@ -5,6 +5,9 @@ The campaigns are those of a workload of workloads.py, at Helix's grain. Workers
 counts, and run times that together offer `--rate` results a second. A commit's wait runs from the
 end of its task to its worker hearing the verdict. Every acknowledged commit is then looked up in
 the manifest. Prints one JSON object.
+
+`--calibrations all dataset --step 10` gives each task three inputs, and merges reco's outputs.
+`--reduction calib` submits a sum of that campaign's outputs, after the steady span.
 """
 
 import argparse
@@ -23,8 +26,10 @@ from pathlib import Path
 
 import numpy as np
 import polars as pl
+from load import production
 
 from carousel.client import Client
+from carousel.coordinator.reductions import FILES_PER_TASK
 from carousel.inputs import selection
 from carousel.protocol.commands import CampaignSpec, ChangeCampaign
 from carousel.protocol.forecast import Forecast
@@ -55,12 +60,14 @@ class Run:
         self.spans: dict[str, tuple[float, float]] = {}  # in which commits' waits are measured
         self.peaks_gb: dict[str, Counter[str]] = {}
         self.workers: list[str] = []
+        self.step: int = vars(args).get("step", 0)
 
     def generate(self) -> None:
         args = self.args
         size = f"--files {args.files} --cartridges {round(args.files / FILES_PER_CARTRIDGE)}"
         command = [sys.executable, BENCH / "workloads.py", args.workload, self.scenario]
         subprocess.run([*command, *size.split(), "--seed", str(args.seed)], check=True)
+        production.add_calibrations(self.scenario, vars(args).get("calibrations", ()))
         positions = pl.read_parquet(self.scenario / "inventory.parquet", columns=["position"])
         np.save(self.site.folder / "positions.npy", positions.to_series().to_numpy())
 
@@ -78,8 +85,10 @@ class Run:
         with self.span("inventory"):
             self.client.add_inventory(self.scenario / "inventory.parquet")
         with self.span("first_submissions"):
-            for name in ("reco", "calib", "skim"):
+            for name in production.PASSES:
                 self.submit(name, name)
+            if self.step:
+                self.client.submit((production.merge(self.step), production.NO_FILES))
         weights = np.random.default_rng(args.seed).lognormal(0, 1, args.connections)
         slots = np.maximum(1, np.round(weights / weights.sum() * args.slots)).astype(int)
         for part in np.array_split(np.arange(args.connections), args.processes):
@@ -93,7 +102,7 @@ class Run:
 
     def submit(self, name: str, tasks: str) -> None:
         table = selection.from_task_table(self.scenario / f"{tasks}.parquet")
-        self.client.submit((CampaignSpec(name=name, command=["true"]), table))
+        self.client.submit((production.pass_named(name, self.step), table))
 
     @contextmanager
     def span(self, name: str) -> Iterator[None]:
@@ -134,6 +143,27 @@ class Run:
         self.figures["status_ms"] = {"median": _ms(np.median(times)), "max": _ms(max(times))}
         self.figures["slots_busy"] = status.pools[0].busy
         self.figures["open_tasks"] = sum(campaign.open for campaign in status.campaigns)
+        if self.step:  # outputs that it has yet to read: few, if it keeps up
+            self.figures["step_behind"] = self.unread("reco", "merge", self.step)
+
+    def unread(self, parent: str, step: str, files_per_task: int) -> int:
+        """About how many of the parent's outputs no committed task of the step has read."""
+        made, read = (self.client.campaign(name).committed for name in (parent, step))
+        return max(made - read * files_per_task, 0)
+
+    def reduce_late(self) -> None:
+        """The sum's first round has to find the outputs' files in the ledger."""
+        parent, patience_s = self.args.reduction, 4 * self.args.seconds
+        waiting = self.client.campaign(parent).committed
+        with self.span("reduction"):
+            began = time.time()
+            self.client.submit((production.total(parent), production.NO_FILES))
+            while (read := self.client.campaign("sum.round1").committed * FILES_PER_TASK) < waiting:
+                if time.time() > began + patience_s:
+                    break
+                self.hold(0.5)
+        self.figures["outputs_before_reduction"] = waiting
+        self.figures["outputs_reduced_per_s"] = round(read / (time.time() - began))
 
     def measure(self, span: str) -> dict[str, float]:
         """The cores that were used over it."""
@@ -262,6 +292,8 @@ def main() -> None:
     parser.add_argument("--warm-up", type=float, default=30)
     parser.add_argument("--seconds", type=float, default=45)
     parser.add_argument("--processes", type=int, default=8, help="that play workers")
+    production.add_options(parser)
+    parser.add_argument("--reduction", choices=production.PASSES, help="sum its outputs, late")
     parser.add_argument("--commands", action="store_true", help="plan, story and so on under load")
     parser.add_argument("--more", type=int, default=0, help="full passes to submit under load")
     parser.add_argument("--failover", action="store_true", help="kill the leader, then restart it")
@@ -275,6 +307,8 @@ def main() -> None:
             run.generate()
             run.start()
             run.steady()
+            if args.reduction:
+                run.reduce_late()
             if args.commands:
                 run.try_commands()
             if args.more:

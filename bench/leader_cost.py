@@ -3,6 +3,7 @@
 
 bench/workloads.py helix SCENARIO --files 1200000 --cartridges 360 --seed 1
 bench/leader_cost.py SCENARIO
+bench/leader_cost.py SCENARIO --slots 20000 --calibrations all dataset --step 10
 
 The leader decodes, decides, names and encodes as a real one does, but has no sockets and no log.
 A run repeats exactly, so a change that alters no decision leaves the digest as it was.
@@ -12,6 +13,7 @@ import argparse
 import asyncio
 import gc
 import hashlib
+import shutil
 import sys
 import tempfile
 import time
@@ -27,21 +29,24 @@ import numpy as np
 
 import carousel
 from carousel.coordinator import batches, leader, memory
-from carousel.core.catalog.bulk import FileBatch
-from carousel.core.catalog.state import Catalog
+from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.state import COMMITTED, Catalog
+from carousel.core.interface import Commit, Job, Lookup
 from carousel.inputs import inventory
 from carousel.inputs.archive.segment import Segment
+from carousel.inputs.resolve import TASKS_SCHEMA
 from carousel.locality import heap
 from carousel.net import relay, wire
 from carousel.net.link_server import new_peer
 from carousel.protocol import relay as m
-from carousel.protocol.commands import CampaignSpec
+from carousel.protocol.worker import OutputFile
 from carousel.sim import scenario, world
 from carousel.site import init
 
 sys.path.insert(0, str(Path(carousel.__file__).parents[2] / "bench" / "load"))
 
 import players
+import production
 
 TICK_S, TICKS_PER_STEP = relay.GATHER_S, 2
 encode = msgspec.msgpack.Encoder().encode
@@ -93,12 +98,14 @@ class Run:
         leader.Leader.now, leader.Checkpoints = lambda _: self.now, MagicMock()
         leader.Leader._step_soon = lambda *_, **__: None
         leader.Leader._start_job = lambda _, job: self.jobs.append(job)
+        leader.Leader._start_lookup = lambda _, it: self.jobs.append(self.looking_up(it))
         leader.Leader._hear = lambda its, news: its._inbox.append(news)
-        site = init.create(folder / "site", cap_bytes=16 * 10**14, storage=12, pools=["grid"])
+        cap_bytes = max(400 * 10**12, args.slots * 8 * 10**9)  # as in coordinators.py
+        site = init.create(folder / "site", cap_bytes=cap_bytes, storage=12, pools=["grid"])
         replica = SimpleNamespace(catalog=Catalog(), sequence=0)
         self.leader = leader.Leader(site, replica, SimpleNamespace(epoch=1), None, 0)
         self.leader._log_idle = False  # so that it judges results as they come
-        self.tape = players.Tape(site, self.load(args.scenario, folder))
+        self.tape = players.Tape(site, self.load(args, folder))
         weights = np.random.default_rng(1).lognormal(0, 1, args.connections)
         slots = np.maximum(1, np.round(weights / weights.sum() * args.slots)).astype(int)
         self.team = players.Workers(site, 0, slots.tolist(), args.slots / args.rate, 1)
@@ -109,17 +116,32 @@ class Run:
         for link in (*links.values(), *self.team.links):
             link.unsent.insert(0, link.hello())
 
-    def load(self, path: Path, folder: Path) -> np.ndarray:
+    def load(self, args: argparse.Namespace, folder: Path) -> np.ndarray:
         """Give the leader the files and the campaigns, and return the files' positions."""
+        path = shutil.copytree(args.scenario, folder / "scenario")
+        production.add_calibrations(path, args.calibrations)
         played, engine = scenario.load(path), self.leader.engine
         table = inventory.read_with_places(played.inventory_path)
         names = Segment(lambda: table.select(["file"]), folder / "names")
         self.leader._outbox._answer = lambda *_: None
         engine.add_files(self.now, 0, ("inventory", FileBatch(table, names)))
         for script, tasks in world._load(played)[1]:
-            spec = CampaignSpec(name=script.name, command=["true"])
+            spec = production.pass_named(script.name, args.step)
             engine.submit(self.now, 0, spec, script.name, tasks)
         return table["position"].to_numpy()
+
+    def add_step(self, outputs: int) -> None:
+        while len(self.leader.catalog.campaigns) < len(production.PASSES):
+            self.tick()
+        none = TaskBatch(TASKS_SCHEMA.empty_table())
+        self.leader.engine.submit(self.now, 0, production.merge(outputs), "none", none)
+
+    def looking_up(self, lookup: Lookup) -> Job:
+        """Stand in for the ledger."""
+        attempts = self.leader.catalog.campaigns[lookup.campaign].attempt_at
+        files, tasks = [OutputFile("out.dat", 1_000_000, bytes(32))], lookup.tasks.tolist()
+        found = [Commit(lookup.campaign, it, attempts[it], 1, files, bytes(32)) for it in tasks]
+        return Job(lambda: found, lookup.then)
 
     def timed(self, phase: str, call: Callable[[], object]) -> object:
         began = time.thread_time()
@@ -182,12 +204,15 @@ async def main(args: argparse.Namespace) -> None:
     gc.disable()
     with tempfile.TemporaryDirectory() as folder:
         run = Run(args, Path(folder))
+        if args.step:
+            run.add_step(args.step)
         run.play(args.warm_up)
         memory._collapse()
         run.spent_s, run.longest_s, before = Counter(), Counter(), len(run.team.acknowledged)
         reads = (visits := run.leader.engine.scheduler.visits).read_files
         run.play(args.seconds)
     commits = (len(run.team.acknowledged) - before) // 5
+    print({it.name: sum(it.facts.counts[COMMITTED:]) for it in run.leader.catalog.campaigns})
     parts = ", ".join(f"{name} {s / commits * 1e6:.1f}" for name, s in run.spent_s.items())
     print(
         f"{run.spent_s.total() / commits * 1e6:.1f} µs a commit ({parts}); {commits:,} commits;"
@@ -208,4 +233,5 @@ if __name__ == "__main__":
     parser.add_argument("--rate", type=float, default=20_500, help="results offered a second")
     parser.add_argument("--warm-up", type=float, default=15)
     parser.add_argument("--seconds", type=float, default=15)
+    production.add_options(parser)
     asyncio.run(main(parser.parse_args()))
