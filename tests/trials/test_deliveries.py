@@ -20,6 +20,7 @@ from carousel.protocol import commands as c
 from tests.trials.checks import Violation
 from tests.trials.meanings import origin
 from tests.trials.production import ProductionTrial
+from tests.trials.rare_events import run_until_seen
 from tests.trials.releases import Releases
 from tests.trials.sites import OWN, URLS
 from tests.trials.trial import Trial
@@ -163,13 +164,16 @@ def test_a_refused_output_that_is_then_lost_is_no_longer_said_to_wait_on_the_nod
             trial._nemesis._lose_outputs(node, [key])
             node.report_rotten(key)
 
-    note, seen = queue.DeliveryQueue._refuse, Counter()
-    monkeypatch.setattr(queue.DeliveryQueue, "_refuse", losing_what_is_refused)
-    for seed in (*range(26), 42, 45, 50, 54, 79):  # about one in twelve has a refusal
+    def run(seed):
+        nonlocal trial
         trial = Trial(seed, ["delivered", "split"], ["in_the_way"])
-        seen += trial.run()
+        seen = trial.run()
         assert not trial.council.leader.engine.outputs.deliveries.alarms()
-    assert seen["deliveries refused"]
+        return seen
+
+    note, trial = queue.DeliveryQueue._refuse, None
+    monkeypatch.setattr(queue.DeliveryQueue, "_refuse", losing_what_is_refused)
+    run_until_seen(run, (*range(26), 42, 45, 50, 54, 79), "deliveries refused")
 
 
 def test_a_place_with_no_mark_is_never_new_again_once_outputs_went_there(monkeypatch):
@@ -195,8 +199,8 @@ def test_a_place_with_no_mark_is_never_new_again_once_outputs_went_there(monkeyp
 def test_nothing_counts_as_delivered_that_a_place_has_lost_in_an_outage(monkeypatch):
     monkeypatch.setattr("tests.trials.destinations.Destinations.forgetful", True)
     faults = ["destination_down", "redirect"]
-    trials = (Trial(seed, ["delivered", "split"], faults) for seed in (*range(12), 41, 43))
-    assert sum((trial.run() for trial in trials), Counter())["files forgotten"]
+    seeds, traits = (*range(12), 41, 43), ["delivered", "split"]
+    run_until_seen(lambda seed: Trial(seed, traits, faults).run(), seeds, "files forgotten")
 
 
 def with_replaced_folders(seed: int, faults: list[str]) -> Trial:

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from carousel.protocol import commands as c
 from carousel.protocol.storage import ROW_BYTES
 from tests.trials.production import ProductionTrial
+from tests.trials.rare_events import run_until_seen
 from tests.trials.trial import Trial
 
 GROUPS, OWNERS = ("red", "blue", "green"), ("ann", "bob", "cy", "dee")
@@ -58,5 +59,5 @@ def test_groups_break_no_promise_and_all_finish(kind, seed):
 
 
 def test_campaigns_yield_only_by_leave_beside_redos_and_new_owners():
-    trials = (with_groups(Trial(seed, requests=True)) for seed in (65130001, 65130018))
-    assert sum(trial.run()["yields"] for trial in trials)
+    seeds = 65130001, 65130018
+    run_until_seen(lambda seed: with_groups(Trial(seed, requests=True)).run(), seeds, "yields")

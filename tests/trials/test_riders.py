@@ -6,6 +6,7 @@ from dataclasses import replace
 from random import Random
 
 import numpy as np
+import pytest
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog import snapshot
@@ -17,6 +18,7 @@ from carousel.protocol.base import first_id
 from tests.support.productions import Works
 from tests.support.scheduler import tidy
 from tests.trials.crowded_redos import CrowdedRedoTrial
+from tests.trials.rare_events import run_until_seen
 
 FILES = 12
 
@@ -115,22 +117,20 @@ class Walk:
 
 
 def test_no_claim_is_withdrawn_unasked_and_all_ends():
-    seen = sum((Walk(seed).run() for seed in (16, 24, 40, 131, 141)), Counter())
-    assert (
-        seen["early tasks of a redo"]
-        and seen["early tasks of a step"]
-        and seen["early tasks queued again"]
-    )
+    events = "early tasks of a redo", "early tasks of a step", "early tasks queued again"
+    run_until_seen(lambda seed: Walk(seed).run(), (16, 24, 40, 131, 141), *events)
 
 
 def test_steps_with_shared_files_end():
-    seen = sum((Walk(seed, shares_files=True).run() for seed in range(4)), Counter())
-    assert seen["redos of a supplier"]
+    run_until_seen(lambda n: Walk(n, shares_files=True).run(), range(4), "redos of a supplier")
 
 
+@pytest.mark.timeout(3_000)
 def test_early_tasks_run_under_faults():
-    """Under one seed in ten has a redo that is turned away while a step waits for it."""
-    seeds = {0: True, 30: True, 54: True, 60: True, 3: False}  # each: whether it has requests
-    seeds |= dict.fromkeys((22, 68, 72, 78, 138, 208, 220), True)
-    trials = (CrowdedRedoTrial(n, libraries=n % 5 == 0, requests=its) for n, its in seeds.items())
-    assert sum((trial.run() for trial in trials), Counter())["early tasks of a redo"]
+    """About one seed in forty has a redo that is turned away while a step waits for it."""
+
+    def run(seed: int) -> Counter[str]:
+        return CrowdedRedoTrial(seed, libraries=seed % 5 == 0, requests=seed != 3).run()
+
+    seeds = 0, 3, 22, 30, 54, 60, 68, 72, 78, 138, 208, 220
+    run_until_seen(run, seeds, "early tasks of a redo")
