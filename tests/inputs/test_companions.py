@@ -12,7 +12,7 @@ from hypothesis import strategies as st
 from carousel.core.catalog.bulk import TaskBatch
 from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput
-from carousel.inputs import campaign
+from carousel.inputs import campaign, companions, matching
 from carousel.inputs.archive import Archive
 from carousel.inputs.archive.segment import Segment
 from carousel.inputs.resolve import TASKS_SCHEMA, describe_unknown, further, resolve
@@ -105,3 +105,15 @@ def test_in_whatever_order_files_arrive_each_is_taken_in_once(names, cuts, per_t
         assert {str(PurePosixPath(file).with_name("calib.fits")) for file in files} == {calib}
         own += files
     assert sorted(own) == ["/n1/a.fits", "/n1/b.fits", "/n2/c.fits"]
+
+
+def test_a_folders_companion_is_looked_up_once_for_its_files_in_a_part(monkeypatch):
+    names = [f"/n{n // 50}/{n % 50 or 'calib'}.fits" for n in range(200)]
+    asked, by_path = [], matching.by_path
+    monkeypatch.setattr(companions, "PART_FILES", 120)
+    monkeypatch.setattr(matching, "by_path", lambda *it: asked.extend(it[0]) or by_path(*it))
+    own = np.arange(200, dtype=np.int32)
+    found = companions.Companions(["{input_dir}/calib.fits"], own, Archive.of(inventory(names)))
+    assert np.flatnonzero(found.changes(own)).tolist() == [50, 100, 150]
+    assert np.flatnonzero(found.are_companions(own)).tolist() == [0, 50, 100, 150]
+    assert len(asked) == 5

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import polars as pl
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 from carousel.core.plan.demand import distinct
 from carousel.errors import BadInput
 from carousel.inputs import matching
-from carousel.inputs.archive import PART_FILES, Archive
+from carousel.inputs.archive import PART_FILES, Archive, segment
 from carousel.inputs.lookup import ABSENT, rows_of
 from carousel.inputs.source import shown
 from carousel.inputs.values import MAX_FILE_NAME_BYTES
@@ -94,14 +95,25 @@ class Companions:
             )
         archive.spend((parts + len(shared)) * max(len(self._own), LEAST_PASS_COST))
         self._table = np.zeros((len(shared), len(self._own)), np.int32)
-        for start in range(0, len(self._own), PART_FILES):
-            part = slice(start, start + PART_FILES)
-            names = archive.names(self._own[part]).to_frame("own")
-            for found, entry in zip(self._table, shared, strict=True):
-                its = (names if depends(entry) else names.head(1)).select(
-                    name(entry, pl.col("own"))
-                )
-                found[part] = matching.by_path(its[:, 0], archive)
+        if len(starts := range(0, len(self._own), PART_FILES)) > 1:
+            with ThreadPoolExecutor(matching.THREADS) as pool:
+                list(pool.map(self._look_up, starts))
+        elif starts:
+            self._look_up(0)
+
+    def _look_up(self, start: int) -> None:
+        """Fill in a part of the table. Of a folder's files in a row, the first speaks for all."""
+        part = slice(start, start + PART_FILES)
+        names = self._archive.names(self._own[part])
+        folders = segment.folders_and_last_parts(names)[0].rle().struct["len"].to_numpy()
+        for found, entry in zip(self._table, self._shared, strict=True):
+            own, counts = names, None
+            if not of_each_file(entry):
+                counts = folders.astype(np.int64) if depends(entry) else np.array([len(names)])
+                own = names.gather(counts.cumsum() - counts)
+            its = own.to_frame("own").select(name(entry, pl.col("own")))[:, 0]
+            ids = matching.by_path(its, self._archive)
+            found[part] = ids if counts is None else ids.repeat(counts)
 
     def _found(self, own: Ids) -> Ids:
         """Return a row for each entry, with the file that it stands for beside each of these."""

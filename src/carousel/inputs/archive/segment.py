@@ -134,7 +134,7 @@ def _buffers(names: pa.Array) -> tuple[pa.Buffer, NDArray[Any]]:
     return data, np.frombuffer(offsets, np.int64, len(names) + 1, 8 * names.offset)
 
 
-def _folders_and_last_parts(names: pl.Series) -> tuple[pl.Series, pl.Series]:
+def folders_and_last_parts(names: pl.Series) -> tuple[pl.Series, pl.Series]:
     """Cut each name after its last slash."""
     data, offsets = _buffers(names.to_arrow(compat_level=pl.CompatLevel.oldest()))
     slashes = np.r_[-1, np.flatnonzero(np.frombuffer(data, np.uint8) == ord("/"))]
@@ -176,8 +176,8 @@ def _part(table: pa.Table, start: int) -> _Part:
         ids = np.arange(start, start + len(rows), dtype=np.uint64)
         names, part.blocks = _in_blocks(rows["file"])
         looks = values.look(names)
-        folders, last_parts = _folders_and_last_parts(names)
-        folders = folders if looks is names else _folders_and_last_parts(looks)[0]
+        folders, last_parts = folders_and_last_parts(names)
+        folders = folders if looks is names else folders_and_last_parts(looks)[0]
         part.names.append(keys.hashes(names, keys.NAME) | ids)
         part.others.append(keys.hashes(last_parts, keys.LAST_PART) | ids)
         part.others += _folder_keys(_pages(folders, ids))
@@ -216,7 +216,7 @@ def _folder_keys(pages: pl.DataFrame) -> list[Words]:
     found = []
     while (pages := pages.filter(~pl.col("text").is_in(["", "/"]))).height:
         found.append(keys.hashes(pages["text"], keys.FOLDER) | pages["page"].to_numpy())
-        above = _folders_and_last_parts(pages["text"].str.strip_suffix("/"))[0]
+        above = folders_and_last_parts(pages["text"].str.strip_suffix("/"))[0]
         pages = pages.with_columns(text=above).unique()
     return found
 
