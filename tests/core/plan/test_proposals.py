@@ -1,11 +1,14 @@
 """A trial costs a whole proof, so a plan makes few trials however many requests wait."""
 
 from dataclasses import replace
+from random import Random
 
 import numpy as np
 
 from carousel.core.plan import proposals
-from tests.support.scheduler import groups, tidy
+from carousel.core.plan.joins import Joins
+from carousel.core.plan.proof import shortfall
+from tests.support.scheduler import FILE_BYTES, groups, inventory, tidy
 from tests.support.tight_sites import COLUMNS, ROWS, demand
 
 PAIRS = [[pair] for pair in groups(range(100, 360), 2)]
@@ -39,3 +42,27 @@ def test_a_much_smaller_request_and_a_large_campaign_are_still_tried(monkeypatch
     waiting = [*wide, PAIRS[-1], groups(range(300, 340), 2)]
     proposal, _ = propose(monkeypatch, [list(range(80))], waiting, 70)
     assert proposal.crowded_out.keys() == {*range(1, proposals.MAX_REFUSED + 1), 21, 22}
+
+
+def test_a_campaign_whose_shared_files_fit_at_once_costs_one_proof_in_all(monkeypatch):
+    made, make = [], Joins.__init__
+    monkeypatch.setattr(Joins, "__init__", lambda *all: made.append(1) or make(*all))
+    whole = demand(tidy(400), [[[n, n % 4] for n in range(4, 400)]], [8])
+    assert proposals.refusal("reco", whole, str) is None and not made
+    none = replace(whole, wants=[])
+    assert proposals.propose(none, whole.wants, whole.shares, whole.on_disk).plan.certified
+    assert len(made) == 1
+
+
+def test_what_the_review_passes_without_a_proof_has_one():
+    passed = 0
+    for seed in range(300):
+        rng = Random(seed)
+        size = [round(FILE_BYTES * rng.lognormvariate(0, 0.5)) for _ in range(40)]
+        tasks = [[n, *rng.sample(range(8), rng.randint(1, 3))] for n in range(8, 40)]
+        nodes = rng.randint(1, 4)
+        asked = demand(inventory([0] * 40, size), [tasks], [rng.uniform(6, 24) / nodes] * nodes)
+        if proposals.refusal("reco", asked, str) is None:
+            passed += 1
+            assert shortfall(asked) is None, seed
+    assert 50 < passed < 250

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from functools import cache
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +11,7 @@ from carousel.common.units import size
 from carousel.core.plan import proof
 from carousel.core.plan.blocked import with_blocked_last
 from carousel.core.plan.certificate import gap_bytes
-from carousel.core.plan.demand import Demand, Ints, Want
+from carousel.core.plan.demand import Demand, Ints, Want, dense_ids
 from carousel.core.plan.guard import Fallback, find_fallback
 from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.parts import parts
@@ -188,11 +189,12 @@ def _trial(demand: Demand, prove: Prover) -> _Trial:
     """A plan that lets all in. Failing that, the room that they need, unless a drain would do."""
     demand = replace(demand, past=[])
     empty = demand.emptied()
-    from_empty = find_fallback(empty, Joins(empty)) if has_joins(empty) else None
+    from_empty = cache(lambda: find_fallback(empty, Joins(empty)) if has_joins(empty) else None)
     # The review of one that is alone has found it a way.
-    if from_empty or sum(want.joined for want in demand.wants) == 1 or not has_joins(empty):
+    if sum(want.joined for want in demand.wants) == 1 or from_empty() or not has_joins(empty):
         plan = prove(demand)
-        if plan.joins_proven and _splits(plan.fallback) >= _splits(from_empty):
+        splits = _splits(plan.fallback)
+        if plan.joins_proven and (splits == len(demand.splits) or splits >= _splits(from_empty())):
             return plan, None
         if plan.largest_bytes > max(demand.shares):
             return None, 0
@@ -212,6 +214,18 @@ def _fits_whole(demand: Demand, sizes: Ints) -> bool:
     """Whether files of these sizes fit all at once, so that any order of their tasks does."""
     gaps = (gap_bytes(sizes.max(keepdims=True), split)[0] - sum(split) for split in demand.splits)
     return bool(sizes.sum() + max(gaps) <= 0)
+
+
+def _fits_in_any_order(demand: Demand, task_bytes: int, largest: Ints) -> bool:
+    """Whether all files that several tasks read fit at once, beside the largest task."""
+    inputs = demand.wants[0].tasks.inputs
+    if len(demand.on_disk) or len(demand.leaving) or len(demand.wants) > 1:
+        return False
+    numbers, files = dense_ids(inputs)
+    readers = np.zeros(len(files), np.int32)
+    np.add.at(readers, numbers, np.int32(1))
+    need_bytes = int(demand.size[files[readers > 1]].sum()) + task_bytes + demand.promised_bytes
+    return all(need_bytes + gap_bytes(largest, split)[0] <= sum(split) for split in demand.splits)
 
 
 def fits_at_once(demand: Demand) -> bool:
@@ -249,6 +263,8 @@ def misfit(name: str, demand: Demand, file_name: Callable[[int], str]) -> Misfit
             int(np.searchsorted(tasks.offsets, sizes.argmax(), "right")) - 1,
         )
     if not want.joined or _fits_whole(demand, sizes):
+        return None
+    if _fits_in_any_order(demand, int(task_bytes[task]), sizes.max(keepdims=True)):
         return None
     if (need_bytes := shortfall(demand)) is None:
         return None
