@@ -1,14 +1,18 @@
 """The tasks with several inputs, as a graph. Only they can gridlock the buffer."""
 
 from collections.abc import Iterator
+from copy import copy
+from functools import cached_property
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components, reverse_cuthill_mckee
 
 from carousel.core.catalog.records import unpack
-from carousel.core.plan.demand import Demand, Flags, Ints, middles, ranks
+from carousel.core.plan.demand import Demand, Flags, Ints, dense_ids, middles, ranks
+from carousel.core.plan.kinds import Kinds, find_kinds
 from carousel.core.plan.layout import Layout
 from carousel.core.plan.repeats import repeated
 
@@ -20,7 +24,7 @@ HOT_FACTOR = 8
 class Joins:
     """The open tasks with several inputs. Files are numbered by their place in `files`.
 
-    `hot`, `cluster` and `fixed_orders` come from the tasks as declared, whatever has been done
+    `hot` and `fixed_orders` come from the tasks as declared, whatever has been done
     since, so that a new leader finds the same ones.
     """
 
@@ -29,27 +33,13 @@ class Joins:
         used = np.zeros(len(demand.size), np.bool_)
         used[inputs] = True
         self.files = np.flatnonzero(used).astype(np.int32)
-        inputs = (np.cumsum(used, dtype=np.int32) - np.int32(1))[inputs]
-        readers = np.bincount(inputs, minlength=len(self.files))
-        self.hot: Flags = readers > HOT_FACTOR * np.median(readers)
-        self._declared, self._readers, self._demand = (counts, inputs), readers, demand
-        task = repeated(np.arange(len(counts), dtype=np.int32), counts)
-        first_reader = np.full(len(self.files), len(counts), np.int32)
-        np.minimum.at(first_reader, inputs, task)
-        other, hot = first_reader[inputs], self.hot[inputs]
-        self._links = _graph(task[~hot], other[~hot], len(counts))
-        self._cluster = connected_components(self._links, directed=False)[1]
-        clusters = _graph(self._cluster[task[hot]], self._cluster[other[hot]], len(counts))
-        self._family = connected_components(clusters, directed=False)[1][self._cluster]
-
-        self.cluster: Ints = self._cluster[self._open]  # tasks linked by files that are not hot
-        self.held: Flags = held[self._open]
-        self.campaign: Ints = campaign[self._open]
-        self.task_id: Ints = task_id[self._open]  # in its campaign
-        self.inputs: Ints = inputs[self._open[task]]
-        self.counts: Ints = counts[self._open]
-        self.starts: Ints = np.cumsum(self.counts) - self.counts
-        self.task = repeated(np.arange(len(self.counts), dtype=np.int32), self.counts)
+        numbers = np.empty(len(used), np.int32)  # only the pages that are written take memory
+        numbers[self.files] = np.arange(len(self.files), dtype=np.int32)
+        self._declared, self._demand = (counts, inputs := numbers[inputs]), demand
+        self.held: Flags = _kept(held, self._open)
+        self.campaign: Ints = _kept(campaign, self._open)
+        self.task_id: Ints = _kept(task_id, self._open)  # in its campaign
+        self._list(_kept(counts, self._open), _kept(inputs, self._open, counts))
         self.promised_bytes = demand.promised_bytes
         self.size: Ints = demand.size[self.files]
         self.cartridge: Ints = demand.cartridge[self.files]
@@ -61,14 +51,60 @@ class Joins:
         self.wanted: Flags = np.zeros(len(self.files), np.bool_)
         self.wanted[self.inputs] = True
 
+    def _list(self, counts: Ints, inputs: Ints) -> None:
+        self.counts, self.inputs = counts, inputs
+        self._offsets = np.zeros(len(counts) + 1, np.int64)
+        np.cumsum(counts, out=self._offsets[1:])
+        self.starts: Ints = self._offsets[:-1]
+        self.task = repeated(np.arange(len(counts), dtype=np.int32), counts)
+
+    def by_kinds(self) -> tuple["Joins", Kinds | None]:
+        """Return the same with one task for each kind, if the list is long, to be laid out."""
+        place = 2 * self.cartridge + self.on_disk
+        if not (kinds := find_kinds(self._offsets, self.inputs, self.size, place)):
+            return self, None
+        few = copy(self)
+        few._list(kinds.counts, kinds.inputs)
+        few.files, few.size = self.files[kinds.files], kinds.size
+        few.cartridge, few.on_disk = self.cartridge[kinds.files], self.on_disk[kinds.files]
+        return few, kinds
+
+    @cached_property
+    def _readers(self) -> Ints:
+        readers = np.zeros(len(self.files), np.int32)
+        np.add.at(readers, self._declared[1], np.int32(1))
+        return readers
+
+    @cached_property
+    def hot(self) -> Flags:
+        count = len(self.files)  # `median` alone is five times slower where most are equal
+        typical = np.median(np.sort(self._readers)[(count - 1) // 2 : count // 2 + 1])
+        return np.asarray(self._readers > HOT_FACTOR * typical)
+
+    def _links(self) -> tuple[Ints, Ints, Flags]:
+        """Return, for each input that an earlier task reads too, its task, the file's first reader,
+        and whether the file is not hot.
+        """
+        (counts, inputs), task = self._declared, self.task
+        if len(task) < len(inputs):
+            task = repeated(np.arange(len(counts), dtype=np.int32), counts)
+        first_reader = np.full(len(self.files), len(counts), np.int32)
+        np.minimum.at(first_reader, inputs, task)
+        later = np.flatnonzero((other := first_reader[inputs]) != task)
+        return task.take(later), other.take(later), ~self.hot[inputs.take(later)]
+
     def fixed_orders(self) -> Iterator[Ints]:
         """Each open task's turn: by cluster, by cluster with its band narrowed, as listed, by
         where most of its inputs are in the inventory, by the band of the hot files, and as on tape.
         """
-        yield self._turns(np.lexsort((self._cluster, self._family)))
-        if self._links.nnz:
-            banded = ranks(reverse_cuthill_mckee((self._links + self._links.T).tocsr(), True))
-            yield self._turns(np.lexsort((banded, self._cluster, self._family)))
+        (task, other, is_cold), count = self._links(), len(self._open)
+        family = _first_linked(task, other, count)
+        cluster = _first_linked(task := task[is_cold], other := other[is_cold], count)
+        yield self._turns(np.lexsort((cluster, family)))
+        if len(task):
+            links = _graph(task, other, count)
+            banded = ranks(reverse_cuthill_mckee((links + links.T).tocsr(), True))
+            yield self._turns(np.lexsort((banded, cluster, family)))
         yield np.arange(len(self.counts), dtype=np.int32)
         cold = ~self.hot[self.inputs]
         middle = middles(self.task[cold], self.files[self.inputs[cold]], len(self.counts))
@@ -135,7 +171,7 @@ class Joins:
         return last
 
     def _turns(self, order: Ints) -> Ints:
-        return ranks(np.argsort(ranks(order)[self._open]))
+        return ranks(order) if self._open.all() else ranks(np.argsort(ranks(order)[self._open]))
 
 
 def has_joins(demand: Demand) -> bool:
@@ -154,14 +190,43 @@ def _declared(demand: Demand) -> tuple[Ints, Ints, Flags, Flags, Ints, Ints]:
             offsets = tasks.offsets[: len(rows) + 1]  # a task that runs again keeps its place
             count = np.diff(offsets)
             several = count > 1
-            counts.append(count[several])
-            inputs.append(tasks.inputs[: offsets[-1]][repeated(several, count)])
-            task.append(rows := rows[several])
+            counts.append(_kept(count, several))
+            inputs.append(_kept(tasks.inputs[: offsets[-1]], several, count))
+            task.append(rows := _kept(rows, several))
             is_open.append(want.open[rows])
             held.append(np.zeros_like(is_open[-1]) if want.held is None else want.held[rows])
             campaign.append(np.full_like(task[-1], want.campaign))
-    join = np.concatenate
-    return join(counts), join(inputs), join(is_open), join(held), join(campaign), join(task)
+    return _join(counts), _join(inputs), _join(is_open), _join(held), _join(campaign), _join(task)
+
+
+def _join(parts: list[NDArray[Any]]) -> NDArray[Any]:
+    return parts[0] if len(parts) == 1 else np.concatenate(parts)
+
+
+def _kept(column: NDArray[Any], chosen: Flags, counts: Ints | None = None) -> NDArray[Any]:
+    """Return the rows of the chosen tasks, each of which has one row or `counts` rows."""
+    if chosen.all():
+        return column
+    return np.asarray(column[chosen if counts is None else repeated(chosen, counts)])
+
+
+def _first_linked(task: Ints, earlier: Ints, count: int) -> Ints:
+    """Return for each task the first of all to which a chain of these links leads.
+
+    Each task joins its earliest neighbour first, which mostly leaves few links for a graph.
+    """
+    first = np.arange(count, dtype=np.int32)
+    np.minimum.at(first, task, earlier)
+    one, other = first[task], first[earlier]
+    if not len(left := np.flatnonzero(one != other)):
+        return first
+    ends, tasks = dense_ids(np.r_[one[left], other[left]])
+    links = _graph(ends[: len(left)], ends[len(left) :], len(tasks))
+    chains, chain = connected_components(links, directed=False)
+    least, moved = np.full(chains, count), np.arange(count, dtype=np.int32)
+    np.minimum.at(least, chain, tasks)
+    moved[tasks] = least[chain]
+    return moved[first]
 
 
 def _graph(one: Ints, other: Ints, count: int) -> Any:

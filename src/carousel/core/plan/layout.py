@@ -11,6 +11,7 @@ import numpy as np
 from scipy.sparse import coo_array
 
 from carousel.core.plan.demand import Flags, Floats, Ints, dense_ids, ranks, run_starts
+from carousel.core.plan.kinds import Kinds
 from carousel.core.plan.repeats import repeated
 from carousel.protocol.tape import TRANCHE, TRANCHE_NAME
 
@@ -51,13 +52,17 @@ class Layout:
         on_disk: Flags,
         count: int,
         usual_bytes: float = 0,
+        kinds: Kinds | None = None,
     ) -> None:
-        """A cartridge is taken to hold `usual_bytes`, if the tasks read less there."""
+        """A cartridge is taken to hold `usual_bytes`, if the tasks read less there. If the tasks
+        stand for `kinds`, whatever is counted over tasks counts each `_times`.
+        """
+        self._times = kinds.times if kinds else np.ones(len(counts), np.int32)
         self._usual_bytes = usual_bytes
         self._inputs, self._size, self._count = inputs, size + 1.0, count
         self._starts = np.cumsum(counts) - counts
         self._task = task = repeated(np.arange(len(counts), dtype=np.int32), counts)
-        self._readers = np.bincount(inputs, minlength=len(size))
+        self._readers = kinds.readers if kinds else np.bincount(inputs, minlength=len(size))
         self._part = (self._size / np.maximum(self._readers, 1))[inputs]
         self._on = cartridge[inputs]
         major = self._major()
@@ -74,13 +79,13 @@ class Layout:
 
     def _major(self) -> Flags:
         """A small file among large ones on its cartridge is no different from them."""
-        inputs, task, part = self._inputs, self._task, self._part
+        inputs, task, part, times = self._inputs, self._task, self._part, self._times[self._task]
         top = np.maximum.reduceat(part, self._starts)[task]
-        usual = np.bincount(inputs, top, len(self._size)) / np.maximum(self._readers, 1)
+        usual = np.bincount(inputs, top * times) / np.maximum(np.bincount(inputs, times), 1)
         readers = self._readers[inputs]
         few = readers < MINOR_FACTOR * np.minimum.reduceat(readers, self._starts)[task]
-        edges = np.maximum(np.bincount(self._on, minlength=self._count), 1)
-        typical = np.maximum(part, (np.bincount(self._on, part, self._count) / edges)[self._on])
+        edges = np.maximum(np.bincount(self._on, times), 1)
+        typical = np.maximum(part, (np.bincount(self._on, part * times) / edges)[self._on])
         major: Flags = few & (MINOR_FACTOR * typical >= usual[inputs])
         lacking = ~np.logical_or.reduceat(major, self._starts)
         major |= lacking[task] & (part == top)
@@ -104,9 +109,10 @@ class Layout:
             return home, cartridge != home[task], _pair(home[task], cartridge, count)
 
         home, away, pairs = heaviest(weight)
-        strong = _strong(pairs[away], np.bincount(home, minlength=count))
+        times = self._times[task]
+        strong = _strong(pairs[away], times[away], np.bincount(home, self._times, count))
         # A good part of a cartridge is no stray, even if only one task reads it.
-        held = np.maximum(np.bincount(cartridge, weight), self._usual_bytes)
+        held = np.maximum(np.bincount(cartridge, weight * times), self._usual_bytes)
         bulky = 2 * MINOR_FACTOR * weight > held[cartridge]
         strong = np.union1d(strong, pairs[away & bulky])
         tied = np.bincount(task, weight * (np.isin(pairs, strong) | ~away))
@@ -124,10 +130,11 @@ class Layout:
         """
         own = np.add.reduceat(self._part * major, self._starts)
         large = np.flatnonzero(~major & (self._size[self._inputs] > own[self._task]))
+        large = large[self._readers[self._inputs[large]] > 2 * MINOR_FACTOR]
         file = self._inputs[large]
         place, keys = dense_ids(file.astype(np.int64) * self._count + home[large])
-        peers = np.bincount(place, minlength=len(keys))
-        most = np.zeros(len(self._size), np.int64)
+        peers = np.bincount(place, self._times[self._task[large]], len(keys))
+        most = np.zeros(len(self._size))
         np.maximum.at(most, keys // self._count, peers)
         awaits = np.zeros(len(major), np.bool_)
         awaits[large] = 2 * MINOR_FACTOR * peers[place] < most[file]
@@ -145,7 +152,8 @@ class Layout:
         same = file[1:] == file[:-1]
         each = (self._size[file] / np.bincount(file)[file])[1:][same]
         edges = np.r_[one, where[1:][same]], np.r_[other, where[:-1][same]]
-        return ranks(_by_adjacency(edges, np.r_[self._part[away], each], count))
+        ties = self._part[away] * self._times[self._task[away]]
+        return ranks(_by_adjacency(edges, np.r_[ties, each], count))
 
     def _turns(self, home: Ints) -> Ints:
         turn = self.rank[self.home]
@@ -162,9 +170,10 @@ def _pair(one: Ints, other: Ints, count: int) -> Ints:
     return np.minimum(one, other).astype(np.int64) * count + np.maximum(one, other)
 
 
-def _strong(pairs: Ints, homed: Ints) -> Ints:
+def _strong(pairs: Ints, times: Ints, homed: Ints) -> Ints:
     """The pairs of cartridges that more tasks span than would by chance, or that most tasks do."""
-    pairs, ties = np.unique(pairs, return_counts=True)
+    numbers, pairs = dense_ids(pairs)
+    ties = np.bincount(numbers, times, len(pairs))
     low, high = np.divmod(pairs, len(homed))
     degree = np.bincount(low, ties, len(homed)) + np.bincount(high, ties, len(homed))
     by_chance = degree[low] * degree[high] / max(degree.sum(), 1)

@@ -1,7 +1,7 @@
 """The proof that the accepted work can finish in the buffer. Making one is slow and pure."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -19,6 +19,11 @@ class Proof:
     gap_bytes: int  # the most that gaps on the nodes can cost one of those files
     fallback: Fallback | None  # none if no task is joined, or no order fits
     largest_bytes: int  # of the files that are not on disk
+    _joins: list[Joins] = field(default_factory=list)
+
+    def take_joins(self) -> Joins:
+        """Hand over those that it was made from. They are too large to keep."""
+        return self._joins.pop() if self._joins else Joins(self.demand)
 
     @property
     def has_joins(self) -> bool:
@@ -57,7 +62,8 @@ Prover = Callable[[Demand], Proof]
 
 def prove(demand: Demand) -> Proof:
     joins = Joins(demand) if has_joins(demand) else None
-    return Proof(demand, *prove_joins(demand, joins), _largest_unread_bytes(demand))
+    kept = [joins] if joins else []
+    return Proof(demand, *prove_joins(demand, joins), _largest_unread_bytes(demand), kept)
 
 
 def prove_joins(demand: Demand, joins: Joins | None) -> tuple[Ints, int, Fallback | None]:

@@ -21,10 +21,11 @@ from carousel.core.plan.demand import (
     sorting_order,
     spans,
 )
+from carousel.core.plan.kinds import find_kinds
 from carousel.core.plan.layout import MINOR_FACTOR, Layout
 from carousel.core.plan.repeats import repeated
 
-PART_ROWS = 2**22  # at a time, so that a long list takes little memory
+PART_ROWS = 2**18  # at a time, so that a long list takes little memory
 FEW_TASKS = 64  # are too few to show which cartridges were written side by side
 
 Places = Callable[[Ints], Ints]  # returns the cartridge from which each file is read
@@ -38,12 +39,17 @@ class Stops:
     def __init__(
         self, files: Ints, tasks: Ints | None, is_open: Flags, size: Ints, places: Places
     ) -> None:
-        """Without `tasks`, file `n` is that of task `n`. `is_open` is by task."""
+        """Without `tasks`, file `n` is that of task `n`. With them, the two columns may be put
+        in another order. `is_open` is by task.
+        """
         self._files, self._tasks, self.largest_bytes = files, tasks, 0
         parts = [np.zeros((3, 0), np.int64)]
         for first in range(0, len(files), PART_ROWS):
             rows = slice(first, first + PART_ROWS)
             on = places(files[rows])
+            if tasks is not None and 4 * np.count_nonzero(on[1:] != on[:-1]) > PART_ROWS:
+                on = on[order := sorting_order(on)]
+                files[rows], tasks[rows] = files[rows][order], tasks[rows][order]
             sizes = (size[files[rows]] + 1) * is_open[rows if tasks is None else tasks[rows]]
             starts, self.largest_bytes = (
                 run_starts(on),
@@ -147,24 +153,19 @@ def _of_tasks(
         stops = Stops(tasks.inputs, None, is_open, size, places)
         return Index(tasks.count, stops.largest_bytes, stops)
     largest_bytes = int(np.add.reduceat(size[tasks.inputs], tasks.offsets[:-1]).max())
-    counts, inputs = np.diff(tasks.offsets), tasks.inputs
-    task, on = repeated(np.arange(tasks.count, dtype=np.int32), counts), places(inputs)
+    inputs = tasks.inputs
+    task = repeated(np.arange(tasks.count, dtype=np.int32), np.diff(tasks.offsets))
     if tasks.count <= FEW_TASKS:
         numbers = dense_ids(inputs)[0]
         readers = np.bincount(numbers)[numbers]
         leads = readers < MINOR_FACTOR * np.minimum.reduceat(readers, tasks.offsets[:-1])[task]
         stops = Stops(inputs[leads], task[leads], is_open, size, places)
         return Index(tasks.count, largest_bytes, stops, leading=(tasks.offsets, leads))
-    (numbers, files), (cartridge, cartridges) = dense_ids(inputs), dense_ids(on)
-    of_file = np.empty(len(files), np.int32)
-    of_file[numbers] = cartridge
-    nothing = np.zeros(len(files), np.bool_)
-    layout = Layout(counts, numbers, size[files], of_file, nothing, len(cartridges), usual_bytes)
-    lead_files, lead_tasks = _leads(layout, tasks, task, numbers)
+    numbers, files = dense_ids(inputs)
+    leads, awaits, minor = _roles(tasks.offsets, numbers, size[files], places(files), usual_bytes)
+    lead_files, lead_tasks = _leads(leads, awaits, tasks, task, numbers)
     home = np.empty(tasks.count, np.int32)
     home[lead_tasks[::-1]] = places(lead_files[::-1])
-    visit = task.astype(np.int64) * len(cartridges) + cartridge
-    minor = ~among(visit, distinct(visit[layout.leads]))
     return Index(
         tasks.count,
         largest_bytes,
@@ -175,18 +176,32 @@ def _of_tasks(
     )
 
 
-def _leads(layout: Layout, tasks: TaskBatch, task: Ints, numbers: Ints) -> tuple[Ints, Ints]:
+def _roles(offsets: Ints, inputs: Ints, size: Ints, on: Ints, usual_bytes: float) -> list[Flags]:
+    """Say for each input whether it leads, is awaited, and is among the minors."""
+    if kinds := find_kinds(offsets, inputs, size, on):
+        inputs, size, on = kinds.inputs, kinds.size, on[kinds.files]
+    counts, (on, cartridges) = kinds.counts if kinds else np.diff(offsets), dense_ids(on)
+    nothing = np.zeros(len(size), np.bool_)
+    layout = Layout(counts, inputs, size, on, nothing, len(cartridges), usual_bytes, kinds)
+    visit = repeated(np.arange(len(counts)), counts) * len(cartridges) + on[inputs]
+    roles = [layout.leads, layout.awaits, ~among(visit, distinct(visit[layout.leads]))]
+    return list(map(kinds.for_all, roles)) if kinds else roles
+
+
+def _leads(
+    leads: Flags, awaits: Flags, tasks: TaskBatch, task: Ints, numbers: Ints
+) -> tuple[Ints, Ints]:
     """Return the leads and their tasks. A task that lies apart from the other readers of a large
     input takes the lead of one of those readers.
     """
-    inputs, leads = tasks.inputs, layout.leads
-    first = np.full(tasks.count, -1, np.int32)
-    first[task[leads][::-1]] = inputs[leads][::-1]
+    inputs, first = tasks.inputs, np.full(tasks.count, -1, np.int32)
+    files, led = inputs.compress(leads), task.compress(leads)
+    first[led[::-1]] = files[::-1]
     if not len(apart := np.flatnonzero(first < 0)):
-        return inputs[leads], task[leads]
+        return files, led
     near, beside = first[task] >= 0, np.full(int(numbers.max()) + 1, -1, np.int32)
     beside[numbers[near]] = first[task[near]]
-    borrowed = np.maximum.reduceat(np.where(layout.awaits, beside[numbers], -1), tasks.offsets[:-1])
+    borrowed = np.maximum.reduceat(np.where(awaits, beside[numbers], -1), tasks.offsets[:-1])
     own = inputs[tasks.offsets[apart]]
     borrowed = np.where(borrowed[apart] >= 0, borrowed[apart], own)
-    return np.r_[inputs[leads], borrowed], np.r_[task[leads], apart.astype(np.int32)]
+    return np.r_[files, borrowed], np.r_[led, apart.astype(np.int32)]

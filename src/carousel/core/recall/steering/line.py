@@ -16,7 +16,6 @@ from carousel.core.plan.demand import (
     run_starts,
     sorting_order,
 )
-from carousel.core.plan.joins import Joins
 from carousel.core.plan.layout import Layout
 from carousel.core.plan.proof import Proof
 from carousel.core.recall.steering.needs import Need, Order
@@ -104,16 +103,18 @@ def _rank(plan: Proof) -> dict[int, int]:
     """Order the cartridges by their ties, as the inventory goes, or as the line goes: whichever
     keeps the least on disk.
     """
-    joins, count = Joins(plan.demand), plan.demand.cartridges
+    (joins, kinds), count = plan.take_joins().by_kinds(), plan.demand.cartridges
     usual_bytes = float(plan.demand.size.sum()) / count
-    layout = Layout(
-        joins.counts, joins.inputs, joins.size, joins.cartridge, joins.on_disk, count, usual_bytes
-    )
-    leads = joins.inputs[layout.leads]
+    columns = joins.counts, joins.inputs, joins.size, joins.cartridge, joins.on_disk
+    layout = Layout(*columns, count, usual_bytes, kinds)
+    edges = kinds.weighted(layout.leads) if kinds else layout.leads
+    leads = joins.inputs[edges]
     on = joins.cartridge[leads]
     led, keys = np.flatnonzero(np.bincount(on)), [layout.rank, middles(on, leads, count)]
     if plan.fallback:
-        keys.append(middles(on, plan.fallback.turn[joins.task[layout.leads]], count))
+        turns = plan.fallback.turn[kinds.firsts] if kinds else plan.fallback.turn
+        keys.append(middles(on, turns[joins.task[edges]], count))
+    size = joins.size * kinds.stands_for if kinds else joins.size
     is_near = np.bincount(joins.task[layout.leads], minlength=len(joins.counts)) > 0
 
     def held_bytes(order: Ints) -> float:
@@ -128,7 +129,7 @@ def _rank(plan: Proof) -> dict[int, int]:
             np.maximum(last[leads], rank[on]),
         )
         first[joins.on_disk] = 0
-        return float(joins.size @ np.maximum(last - first, 0).astype(np.float64))
+        return float(size @ np.maximum(last - first, 0).astype(np.float64))
 
     best = min((led[np.argsort(key[led], kind="stable")] for key in keys), key=held_bytes)
     return {cartridge: number for number, cartridge in enumerate(best.tolist())}
