@@ -8,6 +8,17 @@ A model tester found it, with a script of this name. The old file became `{input
 
 **What a second tester found.** The new columns made two sound remainders fail: a skipped task had no `inputs_before`, and a cell `-1` passed for a formula. Both are mended, with `tests/client/test_remainder_file.py`.
 
-**Open.** A count sees only growth. With `[v1, v2]` and then `[v2]`, `v1` stays as an own input. So it does in the remainder of a remainder that ran with no `shared`. The next design should mark each shared row, and carry the mark along.
+**The count was replaced by marks.** A count sees only growth. With `[v1, v2]` and then `[v2]`, `v1` stayed as an own input. So it did in the remainder of a remainder that ran with no `shared`. That script is `remainder-still-keeps-an-old-shared-file`.
+A remainder now has `yes` in the column `was_shared` of each shared file's row. `submit` refuses a marked row that its `shared` does not name. With no `shared`, the marks pass on to the next remainder.
+A task list stores how many inputs of each task are its own, unless each has one. A `shared` that only adds a file is now accepted, where the count refused it.
 
-**Test.** `tests/cli/test_campaigns_remainders.py`.
+| for a marked row that the new `shared` lacks | verdict |
+| --- | --- |
+| Drop it | Not built. A user who writes `shared = [extra]` to add a file would lose the calibration, and a command with `{inputs}` would commit without it |
+| **Refuse it** | Chosen. The error names the line, and both remedies |
+
+**Cost.** Two bytes a task, for grouped tasks and task tables with `shared`.
+
+**Limit.** An earlier release stored only the most own inputs of any task. In such a campaign's remainder, a task with fewer has some of its shared rows unmarked.
+
+**Tests.** `tests/cli/test_campaigns_remainders.py`, and `tests/inputs/test_resolve_remainders.py`.

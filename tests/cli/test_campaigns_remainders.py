@@ -30,3 +30,32 @@ def test_it_keeps_its_columns_and_no_old_shared_file_passes_for_a_new_one(tmp_pa
         for name in ("same", "new"):
             carousel("outputs", name, "--fetch", name, "--path", "{file}")
     assert (tree(tmp_path / "same"), tree(tmp_path / "new")) == ({"7": b"av1"}, {"7": b"av2"})
+
+
+def test_its_marks_outlast_a_run_with_no_shared_and_a_shorter_shared_is_noticed(tmp_path):
+    (raw := tmp_path / "raw").mkdir()
+    for name in ("a", "b", "c", "v1", "v2"):
+        (raw / name).write_text(name)
+    (carousel := Shell(tmp_path)).init("--time-scale", 5_000, "--coordinators", 1)
+
+    def submit(name, status, **inputs):
+        file = carousel.campaign(name, ["false", "{inputs}"], inputs, retries=0)
+        return carousel("submit", file, status=status)
+
+    def marked(name):
+        carousel("outputs", name, "--remainder", f"{name}.csv")
+        rows = (tmp_path / f"{name}.csv").read_text().splitlines()[1:]
+        return [row.split("/")[-1].removesuffix(",") for row in rows]
+
+    v1, v2 = both = ["/raw/v1", "/raw/v2"]
+    rows = ["a", "b", "v1,yes", "v2,yes", "c", "v1,yes", "v2,yes"]
+    with carousel.cluster():
+        carousel("inventory", "add", carousel.json("library", "ingest", "raw")["inventory"])
+        submit("reco", 0, files=["/raw/?"], files_per_task=2, shared=both)
+        assert marked("reco") == rows
+        assert "line 4: the column was_shared" in submit("x", 2, tasks="reco.csv", shared=[v2])
+        submit("bare", 0, tasks="reco.csv")
+        assert marked("bare") == rows
+        assert "line 5: the column was_shared" in submit("x", 2, tasks="bare.csv", shared=[v1])
+        submit("same", 0, tasks="bare.csv", shared=both)
+        assert marked("same") == rows

@@ -207,7 +207,8 @@ def test_task_tables_agree_with_a_plain_model(pairs, named, with_shared):
     }
     table = task_table([(t, names[f]) for t, f in pairs], shared=[names[f] for f in shared])
     resolved = resolve(table, ARCHIVE, skip_unknown=True)
-    assert pl.DataFrame(resolved.tasks).rows() == list(whole.items())
+    rows = [(task, files, *[len(files) - 1] * with_shared) for task, files in whole.items()]
+    assert pl.DataFrame(resolved.tasks).rows() == rows
     assert pl.DataFrame(resolved.skipped)["task", "inputs"].rows() == [
         (task, [names[file] for file in {**files, **dict.fromkeys(shared)}])
         for task, files in model.items()

@@ -4,6 +4,7 @@ from itertools import combinations
 
 import pytest
 
+from carousel.errors import BadInput
 from carousel.inputs import campaign
 from carousel.inputs.resolve import resolve
 from tests.support import campaign_files
@@ -32,6 +33,7 @@ def test_a_skipped_task_gains_no_input_from_its_shared_ones(run, count):
         resolved = run(WHOLE, lacking)
         assert resolved.skipped["inputs"].to_pylist() == [WHOLE]
         assert sorted(resolved.unknown["name"].to_pylist()) == sorted(lacking)
+        assert resolved.skipped["own_inputs"].to_pylist() == [2]
         assert resolved.tasks["task"].to_pylist() == ["u"]
 
 
@@ -54,3 +56,24 @@ def test_an_own_file_and_its_header_that_imply_each_other_keep_their_places(save
         chosen = campaign.read(saved("c.toml", f'{TOP}[inputs]\ntasks = "in.csv"\n{shared}'))[1]
         files = resolve(chosen, held, False).tasks["files"].to_pylist()
         assert files == [list(range(len(whole)))]
+
+
+def marked(saved, shared: str, lacking: str = ""):
+    rows = (f"t,{name},{'yes' * (place > 1)}\n" for place, name in enumerate(WHOLE))
+    saved("in.csv", "task,file,was_shared\nu,/n3/c.fits,\n" + "".join(rows))
+    chosen = campaign.read(saved("c.toml", f'{TOP}[inputs]\ntasks = "in.csv"\n{shared}'))[1]
+    held = [(name, "T1", 10, "raw", -1) for name in WHOLE + OTHERS if name != lacking]
+    return resolve(chosen, archive(held), True)
+
+
+@pytest.mark.parametrize("shared", ["", SHARED, SHARED.replace('"]', '", "/raw/flat"]')])
+def test_marked_rows_stay_marked_unless_shared_leaves_one_out(saved, shared):
+    assert marked(saved, shared).tasks["own_inputs"].to_pylist() == [1, 2]
+    assert marked(saved, shared, "/n2/flat").skipped["own_inputs"].to_pylist() == [2]
+
+
+@pytest.mark.parametrize("entry", ['"/raw/bias", ', '"{input_dir}/flat", '])
+@pytest.mark.parametrize("lacking", ["", "/n1/flat"])
+def test_a_marked_row_that_shared_does_not_name_is_refused(saved, entry, lacking):
+    with pytest.raises(BadInput, match="marks this as a shared file"):
+        marked(saved, SHARED.replace(entry, ""), lacking)

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from carousel.common import files
-from carousel.core.catalog.bulk import DATASET, FIELD, INPUTS_BEFORE
+from carousel.core.catalog.bulk import DATASET, FIELD, OWN, WAS_SHARED
 from carousel.errors import BadInput
 from carousel.inputs.listings import as_line
 from carousel.inputs.tables import TRIMMED
@@ -21,6 +21,7 @@ LINES = ".jsonl"  # of the manifests at a destination
 LIST_FORMATS = (*FORMATS, ".txt")
 _FORMULA = r"^([=+\-@\t\r])"  # what a spreadsheet would run
 _NUMBER = r"^-[0-9]*\.?[0-9]+([eE][+-]?[0-9]+)?$"  # which it only reads
+_PLACE = "place in its task"  # no kept column has such a name
 
 Frame = TypeVar("Frame", pl.DataFrame, pl.LazyFrame)
 
@@ -74,21 +75,21 @@ def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int
     """The manifest's part `left`, and the skipped tasks, with any table's kept columns."""
     listed = pq.read_schema(manifest).names
     given = {it: it.removeprefix(FIELD) for it in listed if it == DATASET or it.startswith(FIELD)}
-    tasks = 0
-    empty = pl.DataFrame(schema=dict.fromkeys(["task", "file", *given.values()], pl.String))
+    tasks, own = 0, [OWN] * (OWN in listed)
+    columns = ["task", "file", *given.values(), *[WAS_SHARED] * len(own)]
+    empty = pl.DataFrame(schema=dict.fromkeys(columns, pl.String))
 
     def parts() -> Iterator[pl.DataFrame]:
         nonlocal tasks
         yield empty  # an empty remainder still has its header
-        for left in _batches(manifest, ["task", "inputs", *given]):
+        for left in _batches(manifest, ["task", "inputs", *given, *own]):
             tasks += left.height
-            yield left.rename({"inputs": "file"} | given).explode("file")
+            yield _row_for_each_input(left.rename(given))
         if skipped is not None:
             names = pl.DataFrame(skipped)
             tasks += names.height
             if "inputs" in names.columns:
-                names = names.with_columns(pl.col("inputs").list.len().alias(INPUTS_BEFORE))
-                yield names.rename({"inputs": "file"}).explode("file")
+                yield _row_for_each_input(names)
             else:  # stored with no more than the unknown names
                 yield names.select(task="skipped:" + pl.col("name"), file="name")
 
@@ -102,6 +103,15 @@ def write_remainder(manifest: Path, skipped: pa.Table | None, path: Path) -> int
         for part in alike:
             writer.write_table(part.to_arrow())
     return tasks
+
+
+def _row_for_each_input(tasks: pl.DataFrame) -> pl.DataFrame:
+    rows = tasks.with_columns(pl.int_ranges(pl.col("inputs").list.len()).alias(_PLACE))
+    rows = rows.explode("inputs", _PLACE).rename({"inputs": "file"})
+    if OWN not in rows.columns:
+        return rows
+    mark = pl.when(pl.col(_PLACE) >= pl.col(OWN)).then(pl.lit("yes"))
+    return rows.with_columns(mark.alias(WAS_SHARED))
 
 
 def _is_csv(path: Path) -> bool:

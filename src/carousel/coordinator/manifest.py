@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from carousel.coordinator.ledger import Pages
 from carousel.coordinator.steps import Lineage
 from carousel.core.catalog import succession
-from carousel.core.catalog.bulk import DATASET, FIELD, INPUTS_BEFORE, TaskBatch
+from carousel.core.catalog.bulk import DATASET, FIELD, OWN, TaskBatch
 from carousel.core.catalog.campaign import NO_NODE, Campaign
 from carousel.core.catalog.records import Flaw, Phase, TaskFlag, TaskState
 from carousel.core.catalog.standing import flaws
@@ -49,7 +49,7 @@ class Books:
     wanted: NDArray[np.bool_] | None = None  # the rows to write, whatever the part
     datasets: tuple[list[str], NDArray[np.int32]] | None = None  # the names, and each row's number
     folders: Folders | None = None
-    has_shared: bool = False
+    own_inputs: NDArray[np.int16] | None = None  # by key, if its tasks list shared files
 
     @classmethod
     def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
@@ -61,6 +61,9 @@ class Books:
         held = (rows := campaign.held())[campaign.state[rows] == TaskState.SUPERSEDED]
         flags[held[kept(campaign, held)]] &= ~np.uint16(TaskFlag.DROPPED | TaskFlag.DELETED)
         arity = campaign.root.facts.declared.arity or Arity()
+        own = campaign.root.longest.own
+        if own is None and arity.followed:
+            own = np.broadcast_to(np.int16(arity.most), campaign.root.listed)
         return cls(
             campaign.id,
             campaign.facts.phase == Phase.CANCELLED,
@@ -79,7 +82,7 @@ class Books:
             ],
             Lineage.of(campaign.step) if campaign.step else None,
             folders=arity.folders,
-            has_shared=arity.followed,
+            own_inputs=own,
         )
 
     def of_only(self, rows: dict[int, NDArray[np.bool_]]) -> "Books":
@@ -216,9 +219,9 @@ def _with_its_columns(
     for name, cells in tasks.columns.items():
         if name != DATASET:
             page = page.append_column(FIELD + name, cells.array(rows))
-    if books.has_shared:
-        counts = pl.Series(tasks.table(rows)["files"]).list.len().cast(pl.String)
-        page = page.append_column(FIELD + INPUTS_BEFORE, counts.to_arrow())
+    if books.own_inputs is not None:
+        keys = rows if tasks.origins is None else tasks.origins[rows]
+        page = page.append_column(OWN, pa.array(books.own_inputs[keys]))
     return page
 
 

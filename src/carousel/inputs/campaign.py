@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from carousel.common import units
 from carousel.common.files import absolute
-from carousel.core.catalog.bulk import DATASET, FIELD, INPUTS_BEFORE
+from carousel.core.catalog.bulk import DATASET, FIELD
 from carousel.errors import BadInput
 from carousel.inputs import companions, listings, rucio, selection, values
 from carousel.inputs.document import Dictionary, Document, Keys
@@ -403,7 +403,7 @@ def _beside(document: Document, name: str) -> Path:
 
 
 def _task_table(
-    document: Document, file: Path, listed: Sequence[str], spec: CampaignSpec, shared: bool
+    document: Document, file: Path, listed: Sequence[str], spec: CampaignSpec
 ) -> tuple[Source, pl.DataFrame]:
     """Keep the columns that the command or the path uses, and those `listed` for later ones.
 
@@ -412,7 +412,7 @@ def _task_table(
     used = template.wanted_columns([*spec.command, *spec.required_outputs])
     used += ["dataset"] * bool(spec.destination and "{dataset}" in spec.destination.path)
     used += ["dataset"] * is_external(spec.command)
-    source, rows = selection.read_task_table(file, [*used, *listed, *[INPUTS_BEFORE] * shared])
+    source, rows = selection.read_task_table(file, [*used, *listed])
     columns = selection.field_names(rows.columns)
     for name in listed:
         if name not in columns:
@@ -442,9 +442,7 @@ def _select(document: Document, inputs: _Inputs, spec: CampaignSpec) -> pa.Table
             _refuse_variable(document, ("inputs", key), getattr(inputs, key))
             raise document.error(("inputs", key), f"there is no file {shown(file)}")
         if key == "tasks":
-            source, rows = _task_table(
-                document, file, inputs.columns or (), spec, bool(inputs.shared)
-            )
+            source, rows = _task_table(document, file, inputs.columns or (), spec)
         else:
             source, rows = _FILE_READERS[key](file)
         if not rows.height:

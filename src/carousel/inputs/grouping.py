@@ -111,6 +111,13 @@ def by_table(
     return heads, offsets, ids
 
 
+def before_marks(task: pl.Series, ids: Ids, marks: pl.Series) -> NDArray[np.int16]:
+    """For each row, how many files its task lists before its first marked row, and at least one."""
+    rows = pl.DataFrame({"task": task, "id": ids, "mark": marks})
+    count = pl.col("id").filter(pl.col("mark").cum_sum() == 0).n_unique().over("task")
+    return rows.select(count.clip(1, MAX_INPUTS_PER_TASK).cast(pl.Int16))[:, 0].to_numpy()
+
+
 def first_rows(task: pl.Series) -> Ids:
     """For each row, the first row of its task."""
     if task.dtype.is_integer() and task.is_sorted():

@@ -10,7 +10,7 @@ import polars as pl
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from carousel.core.catalog.bulk import DATASET, FIELD, INPUTS_BEFORE, TaskBatch
+from carousel.core.catalog.bulk import DATASET, FIELD, OWN, WAS_SHARED, TaskBatch
 from carousel.core.catalog.records import Patterns
 from carousel.core.plan.demand import distinct
 from carousel.errors import BadInput
@@ -150,9 +150,9 @@ def further(
 
 
 _OTHER_SHARED = (
-    "would have more inputs than before: this remainder lists its campaign's shared files, and "
-    "`shared` names another. Delete the rows of those that it replaces. To add a file, delete the "
-    f"column {INPUTS_BEFORE}"
+    f"the column {WAS_SHARED} marks this as a shared file of the earlier campaign, and `shared` "
+    "does not name it, so it would pass for an input of the task's own. Delete the rows of the old "
+    "shared files, or add it to `shared`"
 )
 
 
@@ -165,6 +165,7 @@ class _Draft:
         self._companions: Companions | None = None
         self._left_out: list[pl.DataFrame] = []
         self._offsets: grouping.Offsets | None = None  # while each task has one input of its own
+        self._own: NDArray[np.int16] | None = None  # by task, if a remainder's marks say so
         self._task_names: pl.Series | None = None  # unless they are numbered
         self._fields: list[pl.Series] = []  # the columns that are placeholders, and any datasets
         self._datasets: pl.DataFrame | None = None  # a table's, by task, if any task is left out
@@ -205,6 +206,10 @@ class _Draft:
                 names = pl.concat([self._names(ids[near]), missing["name"].cast(pl.String)])
                 names = names.gather(np.r_[np.flatnonzero(near), np.flatnonzero(absent)].argsort())
                 implied[near | absent] = found.implied_by_name(tasks[near | absent], names)
+        if WAS_SHARED in rows.columns and self._rules.shared:
+            others = rows.filter((owned | absent) & ~implied)
+            self._source.refuse(others, pl.col(WAS_SHARED), lambda _: _OTHER_SHARED)
+        if found:
             kept = absent | ~implied
             rows, ids, owned = rows.filter(kept), ids[kept], owned[kept]
         self._leave_out(missing, known=False)
@@ -220,6 +225,8 @@ class _Draft:
         self._leave_out(rows.filter(beside).with_columns(name=self._names(ids[beside])), known=True)
         heads, self._offsets, self._ids = grouping.by_table(self._source, rows, whole, self._fixed)
         self._task_names = rows["task"].gather(heads)
+        if WAS_SHARED in rows.columns and not self._rules.shared:
+            self._own = grouping.before_marks(rows["task"], ids, rows[WAS_SHARED])[heads]
         kept_columns = (x for x in rows.columns if x.startswith(FIELD) or x == DATASET)
         self._fields = [rows[x].gather(heads) for x in kept_columns]
         for column in {DATASET, FIELD + DATASET} & {*rows.columns}:
@@ -252,6 +259,9 @@ class _Draft:
             return pa.table({"files": ids})
         self._archive.spend(count * len(self._rules.shared))
         offsets = np.arange(count + 1) if self._offsets is None else self._offsets
+        own = self._own
+        if self._rules.shared and self._offsets is not None:
+            own = np.diff(offsets).astype(np.int16)
         if self._companions and count:
             self._refuse(np.diff(offsets) == 0, "has no input of its own")
             offsets, ids = self._companions.append(offsets, ids)
@@ -264,13 +274,8 @@ class _Draft:
         if self._task_names is not None:
             table = table.add_column(0, "task", self._task_names.to_arrow().cast(pa.large_string()))
         for cells in self._fields:
-            if cells.name == FIELD + INPUTS_BEFORE:  # or an old shared file would pass for its own
-                self._refuse(
-                    np.diff(offsets) > cells.cast(pl.Int64, strict=False).to_numpy(), _OTHER_SHARED
-                )
-            else:
-                table = table.append_column(cells.name, cells.to_arrow().cast(pa.large_string()))
-        return table
+            table = table.append_column(cells.name, cells.to_arrow().cast(pa.large_string()))
+        return table if own is None else table.append_column(OWN, pa.array(own))
 
     def unknown(self) -> pa.Table:
         if not self._left_out:
@@ -285,12 +290,15 @@ class _Draft:
         rows = pl.concat(self._left_out).sort("listed_at", maintain_order=True)
         unknown = pl.col("name", "source", "line").filter(~pl.col("known")).first()
         own = pl.col("name").filter("own")
-        tasks = rows.group_by("task", maintain_order=True).agg(unknown, inputs=own)
+        count = pl.col("name").filter("own", pl.col(WAS_SHARED).cum_sum() == 0).n_unique()
+        tasks = rows.group_by("task", maintain_order=True).agg(unknown, inputs=own, count=count)
         inputs = pl.col("inputs")
         shared = [inputs.list.eval(companions.name(x, pl.element())) for x in self._rules.shared]
         inputs = pl.concat_list(inputs, *shared).list.unique(maintain_order=True)
-        tasks = tasks.with_columns(inputs).select(SKIPPED_SCHEMA.names)
-        table = tasks.to_arrow().cast(SKIPPED_SCHEMA)
+        table = tasks.with_columns(inputs).select(SKIPPED_SCHEMA.names).to_arrow()
+        table = table.cast(SKIPPED_SCHEMA)
+        if self._rules.shared or self._own is not None:
+            table = table.append_column(OWN, tasks["count"].clip(1).to_arrow())
         if self._datasets is None:
             return table
         given = tasks.select("task").join(self._datasets, "task", "left", maintain_order="left")
@@ -307,7 +315,8 @@ class _Draft:
     def _leave_out(self, rows: pl.DataFrame, known: bool) -> None:
         line, source = pl.col("line").cast(pl.Int64), pl.lit(self._source.name)
         texts = pl.col("task", "name").cast(pl.String)
-        rows = rows.select(texts, line, listed_at=line)
+        marks = pl.col(WAS_SHARED) if WAS_SHARED in rows.columns else pl.lit(False)
+        rows = rows.select(texts, line, marks.alias(WAS_SHARED), listed_at=line)
         self._left_out.append(rows.with_columns(source=source, known=known, own=True))
 
     def _leave_out_for(self, shared: pl.DataFrame) -> None:

@@ -13,7 +13,7 @@ import msgspec
 import polars as pl
 import pyarrow as pa
 
-from carousel.core.catalog.bulk import DATASET, FIELD
+from carousel.core.catalog.bulk import DATASET, FIELD, WAS_SHARED
 from carousel.core.catalog.records import Patterns
 from carousel.errors import BadInput, VersionMismatch
 from carousel.inputs import other_cells, values
@@ -55,7 +55,7 @@ class Rules(Strict, frozen=True, kw_only=True):
 
 def pack(rules: Rules, rows: pl.DataFrame) -> pa.Table:
     """`rows` has `name` and `line`, and may have a `scope`, `size` and `adler32`. A task table has
-    `task`, and may have `other_cells`, a DATASET, and columns named FIELD + a placeholder.
+    `task`, and may have `other_cells`, DATASET, WAS_SHARED, and columns FIELD + a placeholder.
     """
     return with_rules(rows.to_arrow(compat_level=pl.CompatLevel.oldest()), rules)
 
@@ -88,7 +88,7 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
     others = {it.name for it in selection.schema if it.type == other_cells.TYPE}
     others &= other_cells.COLUMNS.keys()
     fields = [FIELD + name for name in field_names(names)]
-    others |= set([*fields, DATASET] if rules.kind == "tasks" else ())
+    others |= set([*fields, DATASET, WAS_SHARED] if rules.kind == "tasks" else ())
     if not needed <= set(names) <= needed | _OPTIONAL | others or len(set(names)) < len(names):
         raise BadInput(f"the selection must have the columns {', '.join(sorted(needed))}")
     source = Source(rules.source, rules.unit)
@@ -104,6 +104,8 @@ def unpack(selection: pa.Table) -> tuple[Rules, Source, pl.DataFrame]:
     if DATASET in names:
         cells = values.text(source, rows, DATASET, values.MAX_DATASET_BYTES, optional=True)
         rows = rows.with_columns(cells.fill_null(""))
+    if WAS_SHARED in names:
+        rows = rows.with_columns(pl.col(WAS_SHARED).is_not_null())
     if "scope" in names:
         rows = rows.with_columns(values.text(source, rows, "scope", values.MAX_LABEL_BYTES))
     if "size" in names:
@@ -140,9 +142,9 @@ def patterns_of(selection: pa.Table) -> Patterns | None:
 
 def read_task_table(path: Path, wanted: Sequence[str] = ()) -> tuple[Source, pl.DataFrame]:
     """A row for each task and input, with those `wanted` columns that the table has as fields, any
-    column of datasets, and the texts in the other columns.
+    column of datasets, a remainder's marks, and the texts in the other columns.
     """
-    keys = {f"{{{name}}}": name for name in (*wanted, DATASET)}
+    keys = {f"{{{name}}}": name for name in (*wanted, DATASET, WAS_SHARED)}
     headings = {**TASK_COLUMNS.headings, **{key: (plain(name),) for key, name in keys.items()}}
     columns = replace(TASK_COLUMNS, headings=headings, unchecked=list(keys))
     source, cells = read_table(path, columns)
@@ -159,6 +161,9 @@ def read_task_table(path: Path, wanted: Sequence[str] = ()) -> tuple[Source, pl.
     )
     if DATASET not in wanted and (key := f"{{{DATASET}}}") in cells.columns:
         rows = _with_datasets(rows, _cell_texts(source, cells, key, values.MAX_DATASET_BYTES))
+    if (key := f"{{{WAS_SHARED}}}") in cells.columns:
+        marks = _cell_texts(source, cells, key, values.MAX_LABEL_BYTES)
+        rows = rows.with_columns(marks.alias(WAS_SHARED))
     others = [
         texts
         for column in cells.columns

@@ -13,8 +13,8 @@ from carousel.core.catalog.texts import ABSENT, Chunk, Numerals, Texts, decoded
 
 NO_CARTRIDGE = -1
 FIELD = "field:"  # before the name of a column whose cells are placeholders
-# The column of a remainder that lists shared files: how many inputs each task had.
-INPUTS_BEFORE = "inputs_before"
+OWN = "own_inputs"  # how many of a task's inputs come before its shared files
+WAS_SHARED = "was_shared"  # the column that marks a remainder's rows of shared files
 DATASET = "dataset"  # the column of a task table's datasets, if they are no placeholders
 SEARCHED_INPUTS = 1 << 16  # at a time
 SIFTED_IDS = 1 << 10
@@ -156,6 +156,7 @@ class TaskBatch:
     """
 
     enclosed = b""  # see EnclosedTasks
+    own: NDArray[Any] | None = None  # the column OWN, where the campaign's `Arity` may not tell
     latest: NDArray[Any] | None = None  # if later rows repeat tasks: each declared one's last row
 
     def __init__(self, table: pa.Table) -> None:
@@ -172,6 +173,8 @@ class TaskBatch:
         self.origins = _numbers(table["origin"]) if "origin" in table.column_names else None
         # For a step that reads tape: the parent's tasks that each reads.
         self.reads = _whole(table["sources"]) if "sources" in table.column_names else None
+        if OWN in table.column_names:
+            self.own = _numbers(table[OWN])
         self.numbered = "task" not in table.column_names
         numerals = Numerals(range(self.count) if self.origins is None else self.origins)
         self.names = Texts([numerals] if self.numbered else table["task"].chunks)
@@ -222,6 +225,9 @@ class TaskBatch:
             if not longer.single:
                 offsets = self.offsets.astype(np.int64, copy=False)
                 longer.offsets = _appended(offsets, piece.offsets[1:] + np.int64(len(self.inputs)))
+            if self.own is not None:
+                own = np.ones(piece.count, np.int16) if piece.own is None else piece.own
+                longer.own = _appended(self.own[: self.count], own)
             longer.numbered = self.numbered and piece.numbered
             if longer.numbered:
                 longer.names = Texts([Numerals(range(longer.count))])
