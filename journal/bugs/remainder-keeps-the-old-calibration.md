@@ -17,6 +17,8 @@ A task list stores how many inputs of each task are its own, unless each has one
 | Drop it | Not built. A user who writes `shared = [extra]` to add a file would lose the calibration, and a command with `{inputs}` would commit without it |
 | **Refuse it** | Chosen. The error names the line, and both remedies |
 
+**What failed.** The first version lost the marks once a campaign was cancelled. A sealed list finds its columns by `__getattr__`, and a default on the class hid that. The tester's script showed it.
+
 **Cost.** Two bytes a task, for grouped tasks and task tables with `shared`.
 
 **Limit.** An earlier release stored only the most own inputs of any task. In such a campaign's remainder, a task with fewer has some of its shared rows unmarked.

@@ -43,6 +43,7 @@ def test_its_marks_outlast_a_run_with_no_shared_and_a_shorter_shared_is_noticed(
         return carousel("submit", file, status=status)
 
     def marked(name):
+        carousel("cancel", name, "--yes")  # so that its list goes to the cold store
         carousel("outputs", name, "--remainder", f"{name}.csv")
         rows = (tmp_path / f"{name}.csv").read_text().splitlines()[1:]
         return [row.split("/")[-1].removesuffix(",") for row in rows]

@@ -14,7 +14,7 @@ from carousel.coordinator import scratch
 from carousel.core import validate
 from carousel.core.catalog import cold_store, paged_out, sealing, snapshot
 from carousel.core.catalog import records as r
-from carousel.core.catalog.bulk import FileBatch, TaskBatch
+from carousel.core.catalog.bulk import OWN, FileBatch, TaskBatch
 from carousel.core.catalog.campaign import Campaign
 from carousel.core.catalog.state import Catalog
 from carousel.protocol.commands import CampaignSpec
@@ -33,8 +33,13 @@ def site(*store) -> Catalog:
     return catalog
 
 
+def with_own(inputs: list[list[int]]) -> pa.Table:
+    own = pa.array([min(len(it), 2) for it in inputs], pa.int16())
+    return task_table(inputs).append_column(OWN, own) if inputs is JOINED else task_table(inputs)
+
+
 def start(catalog: Catalog, inputs: list[list[int]], enclosed: bool = True) -> Campaign:
-    table, number = task_table(inputs), len(catalog.campaigns)
+    table, number = with_own(inputs), len(catalog.campaigns)
     with pa.ipc.new_file(file := pa.BufferOutputStream(), table.schema) as writer:
         writer.write_table(table)
     spec = CampaignSpec(name=f"c{number}", command=["true"])
@@ -60,7 +65,7 @@ def seal(catalog: Catalog) -> None:
 
 def restored(catalog: Catalog, inputs: list[list[int]] = SINGLE) -> Catalog:
     facts, pages = snapshot.take(catalog, whole=True)
-    blobs = {"files": FileBatch(inventory(100)), "c0": TaskBatch(task_table(inputs))}
+    blobs = {"files": FileBatch(inventory(100)), "c0": TaskBatch(with_own(inputs))}
     return snapshot.restore(facts, pages.items(), blobs.__getitem__)
 
 
@@ -74,6 +79,7 @@ def all_about(campaign: Campaign, attributes: set[str]) -> list[object]:
         [list(campaign.inputs(task)) for task in range(3)],
         campaign.versions.first_files(rows).tolist(),
         *(it.table(rows) for it in (tasks, pickle.loads(pickle.dumps(tasks)), tasks.head(3))),
+        tasks.own is None or tasks.own[rows].tolist(),
         tasks.reading(np.array([1, 2]))[0].tolist(),
         tasks.rows_named([tasks.names[2], "none"]).tolist(),
     ]

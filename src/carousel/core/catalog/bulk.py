@@ -156,7 +156,6 @@ class TaskBatch:
     """
 
     enclosed = b""  # see EnclosedTasks
-    own: NDArray[Any] | None = None  # the column OWN, where the campaign's `Arity` may not tell
     latest: NDArray[Any] | None = None  # if later rows repeat tasks: each declared one's last row
 
     def __init__(self, table: pa.Table) -> None:
@@ -173,8 +172,8 @@ class TaskBatch:
         self.origins = _numbers(table["origin"]) if "origin" in table.column_names else None
         # For a step that reads tape: the parent's tasks that each reads.
         self.reads = _whole(table["sources"]) if "sources" in table.column_names else None
-        if OWN in table.column_names:
-            self.own = _numbers(table[OWN])
+        # For a list with shared files, unless each task has one input of its own.
+        self.own = _numbers(table[OWN]) if OWN in table.column_names else None
         self.numbered = "task" not in table.column_names
         numerals = Numerals(range(self.count) if self.origins is None else self.origins)
         self.names = Texts([numerals] if self.numbered else table["task"].chunks)

@@ -193,6 +193,8 @@ def page_out_list(
         same.offsets = yield from _page_out_array(cold_store, tasks.offsets, [])
     if tasks.origins is not None:
         same.origins = yield from _page_out_array(cold_store, tasks.origins, [])
+    if tasks.own is not None:
+        same.own = yield from _page_out_array(cold_store, tasks.own, [])
     if not tasks.numbered:
         same.names = yield from _page_out_texts(cold_store, tasks.names)
     elif same.origins is not None:
