@@ -129,16 +129,33 @@ def test_a_trial_with_an_outdated_output_is_not_approved():
     assert isinstance(site.command(c.Approve(campaign="reco", reason="fine")), Conflict)
 
 
-def test_what_format_4_had_in_doubt_is_flagged_with_all_that_was_made_from_it():
-    site = Production()
-    site.dead |= {URL, SUMS.url}
-    site.settle()
+def upgrade_with_a_doubt(site: Production) -> None:
     site.catalog.campaign("reco").facts.doubts.append((r.pack([1]), {"zcat:1": 1}))
     facts, pages = snapshot.take(site.catalog, whole=True)
     del (stored := msgspec.msgpack.decode(facts))["site"]["has_flaws_stored"]
     site.dead.clear()
     site.restart((msgspec.msgpack.encode(stored), pages))
     site.wait(2_000)
+
+
+@pytest.mark.parametrize("cure", ["excuse", "redo"])
+def test_the_manifests_no_longer_list_a_delivered_output_that_is_in_doubt(cure):
+    (site := Production()).settle()
+    upgrade_with_a_doubt(site)
+    assert site.listed() == [3, 0]
+    if cure == "excuse":
+        site.command(c.Amend(campaign="reco", settings=c.SettingsChange(may_fail=["zcat:1"])))
+    else:
+        site.redo("reco", [1])
+    site.wait(2_000)
+    assert site.listed() == [4, 1]
+
+
+def test_what_format_4_had_in_doubt_is_flagged_with_all_that_was_made_from_it():
+    site = Production()
+    site.dead |= {URL, SUMS.url}
+    site.settle()
+    upgrade_with_a_doubt(site)
     assert site.figures("doubtful") == [1, 1, 1] and site.figures("delivered") == [3, 0, 0]
     site.command(c.Amend(campaign="reco", settings=c.SettingsChange(may_fail=["zcat:1"])))
     site.wait(200)

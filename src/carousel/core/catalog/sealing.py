@@ -35,7 +35,7 @@ from carousel.core.catalog.paged_out import (
     page_out_list,
     short_inputs,
 )
-from carousel.core.catalog.records import Flaw, Phase, TaskState
+from carousel.core.catalog.records import CALLED_OUTDATED, Phase, TaskState
 from carousel.core.catalog.tally import ByHolders, Counts, OutputTally, tally_packed
 from carousel.protocol.commands import SUPPLIER_SUFFIX
 
@@ -91,7 +91,7 @@ def _is_provided_for(campaign: Campaign, tally: Counts) -> bool:
     """Say whether each output has its two holders, and its destination has heard of all."""
     facts = campaign.facts
     behind = tally.undelivered or (tally.unlisted and facts.manifests) or campaign.manifests_unread
-    behind = behind or Flaw.OUTDATED in facts.flaws
+    behind = behind or any(flaw & CALLED_OUTDATED for flaw in facts.flaws)
     vague = facts.folder_mark and not facts.mount_known
     return not (tally.lacking or vague or (campaign.destination and behind))
 

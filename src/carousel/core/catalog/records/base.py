@@ -87,6 +87,9 @@ class Flaw(IntFlag):
     DOUBTFUL = 4  # format 4 found that it may be cut off
 
 
+CALLED_OUTDATED = Flaw.OUTDATED | Flaw.DOUBTFUL  # in a destination's manifests
+
+
 def pack(ids: ArrayLike) -> bytes:
     """Task or node ids, as records carry them."""
     return np.asarray(ids, "<i4").tobytes()

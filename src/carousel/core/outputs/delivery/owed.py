@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from carousel.core.catalog.campaign import Campaign
-from carousel.core.catalog.records import Flaw, TaskFlag, TaskState
+from carousel.core.catalog.records import CALLED_OUTDATED, TaskFlag, TaskState
 from carousel.core.catalog.standing import flaws
 from carousel.core.catalog.state import COMMITTED
 from carousel.protocol.commands import Destination
@@ -103,8 +103,8 @@ def had_replacing_redo(root: Campaign) -> bool:
 
 
 def is_outdated(campaign: Campaign, rows: Rows) -> Mask:
-    """Tell which of these committed outputs stem from a file that has changed since."""
-    return np.asarray(flaws(campaign, rows) & np.uint8(Flaw.OUTDATED) > 0)
+    """Tell which of these committed outputs the manifests are to call outdated."""
+    return np.asarray(flaws(campaign, rows) & np.uint8(CALLED_OUTDATED) > 0)
 
 
 def untold(campaign: Campaign, rows: Rows) -> Mask:
@@ -115,7 +115,7 @@ def untold(campaign: Campaign, rows: Rows) -> Mask:
     unlisted &= ~(away & flagged(campaign, rows, TaskFlag.DROPPED))
     arrived = flagged(campaign, rows, TaskFlag.DELIVERED | TaskFlag.LISTED)
     stale = retracted & arrived
-    if Flaw.OUTDATED in campaign.facts.flaws:
+    if any(flaw & CALLED_OUTDATED for flaw in campaign.facts.flaws):
         listed = flagged(campaign, rows, TaskFlag.LISTED)
         stale = np.where(is_outdated(campaign, rows), listed & ~retracted, stale)
     standing = (state == COMMITTED) & ~doomed & (stale | unlisted)
