@@ -12,6 +12,7 @@ from carousel.protocol.tape import FileNeeds, Need, Read, ReadFailure
 from carousel.tape import online_files
 from carousel.tape.gateway.adapter import News
 from carousel.tape.online_files import FOLDER, OnlineList
+from tests.support.expected_failures import known
 from tests.support.sites import until
 
 
@@ -167,6 +168,41 @@ async def test_files_that_never_come_give_their_room_to_others_and_stay_listed(
         rig.failing.clear()
         await until(lambda: rig.listed() == [sound])
         assert not rig.is_online(lost) and rig.list._used_bytes == 600
+
+
+async def late_file(rig, size):
+    """Return a file whose polls have failed for longer than `RESERVED_S`."""
+    rig.failing.add(path := await rig.read(1, "media", comes=False, size=size))
+    rig.needed.clear()
+    await until(rig.list.obstacles)
+    entry = rig.list._entries[online_files._key_of(path)]
+    entry.unknown_since, failures = entry.unknown_since - online_files.RESERVED_S, entry.failures
+    await until(lambda: entry.failures > failures + 1)
+    return path
+
+
+@pytest.mark.parametrize(
+    "size", [500, pytest.param(600, marks=known("journal/bugs/late-file-passes-the-cap.md"))]
+)
+async def test_a_late_file_does_not_pass_the_cap_while_other_work_goes_on(
+    tmp_path, monkeypatch, size
+):
+    monkeypatch.setattr(online_files, "RESERVED_S", 3_600)
+    async with running(Rig(tmp_path)) as rig:
+        await late_file(rig, size)
+        await rig.read(2, size=1_000 - size)
+        admitted = rig.list.admits([(str(tmp_path / "3"), Read(3, 3, 1, 1, "s1", "", 0))])
+    assert not admitted
+
+
+async def test_a_small_lost_file_gives_way_to_a_read_that_has_long_had_no_room(
+    tmp_path, monkeypatch
+):
+    monkeypatch.setattr(online_files, "RESERVED_S", 3_600)
+    async with running(Rig(tmp_path)) as rig:
+        lost = await late_file(rig, 100)
+        rig.list._reserved_at -= online_files.RESERVED_S
+        assert [lost, await rig.read(2, size=1_000)] == rig.listed()
 
 
 async def test_no_recall_takes_the_room_of_a_file_whose_polls_work_again(tmp_path, monkeypatch):

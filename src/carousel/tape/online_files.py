@@ -44,7 +44,7 @@ FOLDER = ".carousel-online"  # in the root, with a folder for each cluster
 ASK_S, LEAST_ASK_S, ASK_S_PER_FILE = 1.0, 0.05, 1e-5  # the second is for when a read waits
 RELOAD_S = 60.0  # a relieved service may have listed a file at its last moment
 # A file that has not come and whose polls fail may be lost, or on its way all the same. For so long
-# it keeps all its room, and for so long its entry, with the room that it takes on the disk.
+# it keeps all its room, and after that until `_must_lend`. For so long it keeps its entry.
 RESERVED_S, UNKNOWN_S = 60.0, 6 * 3_600.0
 PROBES = 8  # calls for one file each, at most, beside a call that is slow
 QUIET_CHECKS = 8  # for another service's commands to end, before an alarm
@@ -151,6 +151,8 @@ class OnlineList:
         self._used_bytes = 0
         self._doubtful: set[_Entry] = set()  # their room is lent, but perhaps all polls failed
         self._reclaimed: set[_Entry] = set()  # of those, the ones that were not lost after all
+        self._reserved_at = -math.inf  # when a read was last let in
+        self._must_lend = False  # such files keep so much room that other work stops
         self._limit_bytes: int | None = None  # none unless this service is on duty
         self._term = 0  # rises when the leader's earlier answers lapse
         self._reload_at = 0.0
@@ -232,6 +234,7 @@ class OnlineList:
         self._used_bytes += read.size - entry.size
         entry.row, entry.adler32, entry.path = row, read.adler32, path
         entry.readers += 1
+        self._reserved_at = time.monotonic()
 
     async def record(self, paths: Sequence[str], offline: Collection[str]) -> set[str]:
         """Durably list the `offline` ones among these files, and return those that may be recalled.
@@ -325,6 +328,10 @@ class OnlineList:
         if term != self._term:
             return None
         self._limit_bytes, now, staging = limit_bytes, time.monotonic(), self._site.staging()
+        is_stuck = self._was_starved and now >= self._reserved_at + RESERVED_S
+        self._must_lend = (
+            is_stuck or 2 * sum(it.size for it in asked if not it.has_come) > limit_bytes
+        )
         going = list[_Entry]()
         for (entry, row), need in zip(asked.items(), needs, strict=True):
             if entry.row is not row or not entry.is_idle or entry.key not in self._entries:
@@ -393,7 +400,8 @@ class OnlineList:
                 entry.unknown_since = math.inf
             else:
                 entry.unknown_since = min(entry.unknown_since, now)
-                if now >= entry.unknown_since + RESERVED_S:
+                is_wanted = self._must_lend or entry.lent_bytes  # only then may the cap be passed
+                if is_wanted and now >= entry.unknown_since + RESERVED_S:
                     lent_bytes = entry.size - taken_bytes
                 if now < entry.unknown_since + UNKNOWN_S:
                     troubles[entry] = f"its poll fails: {news[entry.path].error}"

@@ -1,0 +1,15 @@
+# A file whose polls had failed passed the cap when it came after all
+
+A model found it by reading the fix for [lost files that filled the cap](failed-recalls-fill-the-cap.md). It needs the site's disk as the buffer.
+
+**Cause.** After a minute of failed polls, a file's room went to other reads, whether or not the site could have gone on without that room.
+
+**Fix.** The room is lent only if work would stop otherwise: files that have not come take over half the cap, or a read is waiting and none has been let in for a minute.
+At a site that is at work, a few such files now keep their room, and the cap holds.
+
+**Open.** In those two cases the cap can still be passed, until the file is released. A lost file and a late one answer each poll alike, and not every recall can be cancelled.
+So the list must either keep their room, which stops a full site for as long as it waits, or lend it. Keeping it was the earlier design, under which a sound campaign made no commit.
+
+**Cost.** Up to half the cap can lie idle for six hours.
+
+**Tests.** `tests/tape/test_online_files.py`: `a_late_file_does_not_pass_the_cap_while_other_work_goes_on`, whose larger case is an expected failure, and the test after it.
