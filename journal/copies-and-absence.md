@@ -92,5 +92,4 @@ Patterns of members now ignore what patterns of files do. These are scans of 5 m
 - A zip whose names are in code page 437 has those members left out and counted, since nothing tells them from other encodings.
 - A folder that gains a file has its redo refused. Its unfinished tasks still read the files of the submission, and its committed outputs raise no alarm.
 - Where a `*` ends a bundle's name, a bundle with no index is known only by its suffix.
-- Snakemake counts files on tape as older than any output, so a correction still needs `--forcerun`.
 - `get` gives a file its own cause only if the request's groups of failures show it. Otherwise it gives the latest failure, and says so.

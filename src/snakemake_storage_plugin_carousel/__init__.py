@@ -17,7 +17,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import cache
 from pathlib import Path
-from typing import Any, Optional
+from typing import Any, NamedTuple, Optional
 
 from snakemake_interface_common.exceptions import WorkflowError
 from snakemake_interface_storage_plugins import storage_object, storage_provider
@@ -106,11 +106,16 @@ class StorageObject(
             return False
         if self.spelling == "relative" and _was_there(os.path.abspath(self.query)):
             return False
-        return _is_listed(self.archive, self.name)
+        return _listed(self.archive, self.name).exists
 
     @property
     def is_relative_on_tape(self) -> bool:
         return self.spelling == "relative" and self.is_on_tape
+
+    @property
+    def version(self) -> str | None:
+        """What tells a corrected file of tape from its earlier contents."""
+        return _listed(self.archive, self.name).version if self.is_on_tape else None
 
     def __bool__(self) -> bool:
         """Snakemake takes a file whose storage object is false for a plain local one.
@@ -150,7 +155,7 @@ class StorageObject(
         """Snakemake asks this first, and then trusts any local copy that it finds."""
         if not self.is_on_tape:
             return os.path.exists(self.query)
-        is_listed, local = _is_listed(self.archive, self.name), self.local_path()
+        is_listed, local = _listed(self.archive, self.name).exists, self.local_path()
         self._remove_links()
         if is_listed and local.is_file() and _is_outdated(self.archive, self.name, local):
             local.unlink(missing_ok=True)
@@ -231,14 +236,22 @@ def _archive(cluster: str | None, arrivals: Path) -> Any:
 
 @cache
 def _was_there(path: str) -> bool:
-    """A run keeps its first answer, as it does in `_is_listed`."""
+    """A run keeps its first answer, as it does in `_listed`."""
     return os.path.lexists(path)
 
 
+class _Listed(NamedTuple):
+    exists: bool
+    version: str | None
+
+
 @cache
-def _is_listed(archive: Any, name: str) -> bool:
-    """A run keeps its first answer, since a file's local path depends on it."""
-    return bool(archive.isfile(name))
+def _listed(archive: Any, name: str) -> _Listed:
+    """A run keeps its first answer, since a file's local path depends on it. So no output is noted
+    with a later version than its job has read.
+    """
+    exists = bool(archive.isfile(name))
+    return _Listed(exists, archive.version(name) if exists else None)
 
 
 def _is_outdated(archive: Any, name: str, copy: Path) -> bool:

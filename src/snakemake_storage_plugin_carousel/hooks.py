@@ -1,7 +1,8 @@
 """What the plug-in needs of Snakemake, and its interface has no call for.
 
 A copy from tape lies in Snakemake's storage folder, and not at the path that the Snakefile gives.
-These hooks let rules match it by that path, and let tools use the declared files beside it.
+These hooks let rules match it by that path, and let tools use the declared files beside it. The
+last has a job run again once such a file has been corrected.
 """
 
 import atexit
@@ -20,6 +21,7 @@ def install(kind: type) -> None:
     _let_files_stay_in_place(kind)
     _match_rules_by_given_path(kind)
     _keep_neighbours_together(kind)
+    _note_versions_of_inputs(kind)
 
 
 def _let_files_stay_in_place(kind: type) -> None:
@@ -93,6 +95,22 @@ def _keep_neighbours_together(kind: type) -> None:
 
     plain_prepare, Job.prepare = Job.prepare, prepare
     plain_check, DAG.check_and_touch_output = DAG.check_and_touch_output, check_and_touch_output
+
+
+def _note_versions_of_inputs(kind: type) -> None:
+    """Snakemake runs a job again if the list of its inputs differs from the one that it noted.
+
+    A time would not do: a job that has read the old content may end after the correction.
+    """
+    from snakemake.persistence import PersistenceBase
+
+    def inputs(persistence: Any, job: Any) -> list[str]:
+        stored: Iterator[Any] = (it.storage_object for it in job.input if it.is_storage)
+        ours: Iterator[Any] = (it for it in stored if isinstance(it, kind))
+        versions = (f"{it.query}, version {it.version}" for it in ours if it.version)
+        return [*plain_inputs(persistence, job), *sorted(versions)]
+
+    plain_inputs, PersistenceBase._input = PersistenceBase._input, inputs
 
 
 def _relative_on_tape(files: Iterable[Any], kind: type) -> Iterator[Any]:

@@ -146,11 +146,36 @@ def test_a_users_file_hides_a_copy_that_was_kept(snakemake, tmp_path):
     assert snakemake("--forceall") == edited | {"Snakefile": ONE, "out": "edited\n"}
 
 
+COUNTED = """
+rule all:
+    input: "a.out", "b.out"
+
+rule one:
+    input: "mended/{x}.txt"
+    output: "{x}.out"
+    shell: "cp {input} {output}; echo {wildcards.x} >> ran"
+"""
+
+
+@pytest.mark.parametrize("keeps", [[], ["--keep-storage-local-copies"]])
+def test_only_the_readers_of_a_corrected_file_run_again(cluster, snakemake, tmp_path, keeps):
+    write(tmp_path, {"Snakefile": COUNTED.replace("mended", name := f"mended{len(keeps)}")})
+    write(raw := cluster.folder / "raw" / name, {"a.txt": "old", "b.txt": "b"})
+    cluster("inventory", "scan", "raw")
+    before = snakemake(*keeps)
+    write(raw, {"a.txt": "newer"})
+    cluster("inventory", "scan", raw, "--to", f"{name}.csv")
+    cluster("inventory", "correct", f"{name}.csv", "--yes")
+    for _ in range(2):
+        assert snakemake(*keeps) == before | {"a.out": "newer", "ran": before["ran"] + "a\n"}
+
+
 def test_no_copy_is_put_into_the_archive(cluster, snakemake, tmp_path):
     write(tmp_path, {"Snakefile": ONE})
     (tmp_path / "reads").symlink_to(cluster.folder / "raw")
+    before = tree(cluster.folder / "raw")
     assert snakemake("--keep-storage-local-copies")["out"] == "reads\n"
-    assert tree(cluster.folder / "raw") == TAPE
+    assert tree(cluster.folder / "raw") == before
 
 
 AMONG = """

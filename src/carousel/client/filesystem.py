@@ -80,6 +80,10 @@ class CarouselFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """Say whether a copy that came from the cache has the bytes that the inventory has now."""
         return self._files.is_current(self._entry(self._strip_protocol(path)), copy)
 
+    def version(self, path: str) -> str | None:
+        """Return what tells the file from its earlier contents, if it may have had any."""
+        return self._entry(self._strip_protocol(path)).version
+
     def require_writable(self, copy: str) -> None:
         """Refuse a local path that is in the archive, or among the cluster's own files."""
         self._files.require_writable(copy)
