@@ -9,6 +9,7 @@ import pytest
 from carousel.client import Client
 from tests.support.batch_systems import installed, until
 from tests.support.clusters import Shell, write_files
+from tests.support.expected_failures import known
 
 BAD_INPUT, HELD = 2, 3
 COPY = ["cp", "-r", "{input}", "{output}/copy"]
@@ -89,6 +90,32 @@ def test_a_redo_is_refused_for_a_folder_that_has_gained_a_file(carousel):
     assert "has gained '/grown/a/deep/1'" in carousel(*redo, "--revision", 1, status=BAD_INPUT)
     carousel(*redo, "--task", "/grown/b")
     carousel("wait", "grown", "grown-2")
+
+
+def grow_while_held(carousel, name: str) -> str:
+    """Let a folder gain a file while its campaign is held, and return the answer of the scan."""
+    write_tree(carousel.raw / name / "a", {"0": 1})
+    carousel("inventory", "scan", "raw")
+    command = ["bash", "-ec", f"test -e {carousel.raw / name}/a/1; cp -r {{input}} {{output}}/copy"]
+    carousel("submit", carousel.campaign(name, command, {"folders": f"/{name}/*"}, retries=0))
+    carousel("wait", name, status=HELD)
+    write_tree(carousel.raw / name / "a", {"1": 1})
+    return carousel("inventory", "scan", "raw")
+
+
+def test_a_scan_names_a_folder_that_an_unfinished_campaign_reads_without_its_new_file(carousel):
+    assert "gained '/told/a/1', which told does not read" in grow_while_held(carousel, "told")
+    write_tree(carousel.raw / "told/b", {"0": 1})
+    assert "gained" not in carousel("inventory", "scan", "raw")
+    carousel("cancel", "told", "--yes")
+
+
+@known("journal/bugs/folder-gains-a-file-unseen.md")
+def test_no_task_commits_without_the_file_that_its_folder_has_gained(carousel):
+    grow_while_held(carousel, "late")
+    carousel("retry", "late")
+    until(lambda: carousel.client.campaign("late").ending, 60)
+    assert all(len(files) == 2 for files in copies(carousel, "late").values())
 
 
 def test_a_table_of_folders_cannot_name_datasets(carousel):

@@ -54,8 +54,10 @@ async def change(leading: LeaderContext, request: InventoryRequest, caller: Call
             await _requeue_large_readers(leading, corrected[1])
         if signature := SIGNATURE.get():
             signature.will_answer(found)
-        changes = added, moved, corrected, scanned
+        changes, known = (added, moved, corrected, scanned), len(leading.catalog.files)
         outcome = await leading.leader.ask(leading.engine.add_files, *changes)
+    if added:
+        found = replace(found, notes=found.notes + await _grown_folders(leading, known - 1))
     if request.verb == "retire" and not outcome.changed:
         outcome.message = "nothing to change: these files are retired already"
     return await _with_news(leading, replace(found, **asdict(outcome)))
@@ -113,11 +115,34 @@ async def require_same_folders(
 ) -> None:
     """A folder's task keeps its list of files, so a redo must not pass for the folder of today."""
     root = campaign.root
-    if root.facts.declared.arity_under(root.spec).folders and named != []:
-        tasks = root.tasks
-        names = pa.array(named) if named else tasks.names.array(np.arange(len(tasks.names)))
-        last = int(await asyncio.to_thread(tasks.inputs.max))
-        await leading.ask_archive(len(names), folders.refuse_gains, names, last)
+    if _reads_folders(root) and named != []:
+        last = int(await asyncio.to_thread(root.tasks.inputs.max))
+        if gain := await _first_gain(leading, root, last, named):
+            raise Conflict(
+                f"{gain} since the submission, and a redo would not read that. Submit the folder "
+                "in a new campaign, and name any other tasks to redo with --task or --from-file"
+            )
+
+
+async def _grown_folders(leading: LeaderContext, last_known: int) -> list[str]:
+    """Return a note for each unfinished campaign with a folder that has a file after this id."""
+    roots = {it.root: None for it in leading.catalog.unsealed() if not it.ended}
+    return [
+        f"{gain}, which {root.name} does not read. If it should, submit the folder anew"
+        for root in filter(_reads_folders, roots)
+        if (gain := await _first_gain(leading, root, last_known))
+    ]
+
+
+def _reads_folders(root: Campaign) -> bool:
+    return bool(root.facts.declared.arity_under(root.spec).folders)
+
+
+async def _first_gain(
+    leading: LeaderContext, root: Campaign, last: int, named: list[str] | None = None
+) -> str:
+    names = pa.array(named) if named else root.tasks.names.array(np.arange(root.tasks.count))
+    return await leading.ask_archive(len(names), folders.first_gain, names, last)
 
 
 async def write_outdated(leading: LeaderContext, campaign: Campaign, path: Path) -> None:

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import polars as pl
 import pyarrow as pa
 
-from carousel.errors import BadInput, Conflict
+from carousel.errors import BadInput
 from carousel.inputs import companions, matching, values
 from carousel.inputs.archive import Archive, Spans
 from carousel.inputs.lookup import ABSENT
@@ -71,22 +71,19 @@ def find(rules: Rules, source: Source, rows: pl.DataFrame, archive: Archive, ski
     return Found(tasks.to_arrow(compat_level=pl.CompatLevel.oldest()), left)
 
 
-def refuse_gains(archive: Archive, folders: pa.Array, last_listed: int) -> None:
-    """Refuse to run these folders' tasks again if one has a file after the id `last_listed`."""
+def first_gain(archive: Archive, folders: pa.Array, last_listed: int) -> str:
+    """Name one of these folders that has a file after the id `last_listed`, if any has."""
     names = pl.Series("folder", folders)
     start = commonprefix(list(values.look(names.sort().gather([0, -1]))))  # noqa: RUF071
     near = archive.starting_with(re.split(r"[^!-~]", start)[0])
-    for part in _files(archive, near):
-        part = part.filter(pl.col("id") > last_listed)
+    later = near.stops > last_listed + 1
+    for part in _files(archive, Spans(near.starts[later].clip(last_listed + 1), near.stops[later])):
         above = part.filter(archive.is_listed(part["id"].to_numpy())).select("name", "parent")
         while len(above := above.drop_nulls().unique("parent")):
             for name, folder in above.filter(pl.col("parent").is_in(names.implode()))[:1].rows():
-                raise Conflict(
-                    f"the folder {shown(folder)} has gained {shown(name)} since the submission, "
-                    "and a redo would not read that. Submit the folder in a new campaign, and "
-                    "name any other tasks to redo with --task or --from-file"
-                )
+                return f"the folder {shown(folder)} has gained {shown(name)}"
             above = above.with_columns(pl.col("parent").str.extract(_PARENT))
+    return ""
 
 
 def _files(archive: Archive, among: Spans) -> Iterator[pl.DataFrame]:
