@@ -1157,9 +1157,11 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [sick-crowd-is-sampled-in-one-step](sick-crowd-is-sampled-in-one-step.md) | One step sampled every request of a sick crowd |
 | [collect-takes-result-with-no-successor](collect-takes-result-with-no-successor.md) | `collect` removed a step's last results, after a redo had renamed the parent's file |
 | [part-of-a-group-passes-for-the-total](part-of-a-group-passes-for-the-total.md) | The sum of a part of a group was delivered as the total |
+| [output-with-no-file-is-left-out](output-with-no-file-is-left-out.md) | An output with none of a step's files was left out in silence |
 | [collect-trusts-the-nodes-copies](collect-trusts-the-nodes-copies.md) | `collect` removed a file whose successor was damaged at the destination |
 | [rucio-dataset-closed-short](rucio-dataset-closed-short.md) | `register` closed a dataset that lacked tasks' files |
 | [flawed-outputs-pass-for-good](flawed-outputs-pass-for-good.md) | Outdated and doubtful outputs were approved, delivered, summed and registered |
+| [manifests-list-outputs-in-doubt](manifests-list-outputs-in-doubt.md) | A destination's manifests went on listing an output that was in doubt |
 | [command-takes-another-owners-outputs](command-takes-another-owners-outputs.md) | One owner's command superseded another owner's outputs |
 | [repeated-redo-of-a-reduction-amends](repeated-redo-of-a-reduction-amends.md) | A repeated redo of a reduction undid a later `amend` |
 | [cancel-skips-ended-steps](cancel-skips-ended-steps.md) | `cancel` did nothing to a step that had ended |
@@ -1201,6 +1203,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [hung-release-keeps-other-files](hung-release-keeps-other-files.md) | One hung release kept the rest of its batch online for over five minutes |
 | [hpss-takes-a-stale-leftover](hpss-takes-a-stale-leftover.md) | After one failed `hsi`, a task committed on a leftover copy of a rewritten file |
 | [failed-recalls-fill-the-cap](failed-recalls-fill-the-cap.md) | Files that the site had lost filled the cap for six hours, and sound campaigns stopped |
+| [late-file-passes-the-cap](late-file-passes-the-cap.md) | A file whose polls had failed passed the cap when it came after all |
 | [two-file-systems-share-inodes](two-file-systems-share-inodes.md) | With two file systems under the root, files left the list and stayed online |
 | [slow-release-drains-one-by-one](slow-release-drains-one-by-one.md) | A site that needed 35 s for any release got its files one in each call |
 | [move-pushes-out-a-mirror-and-fails](move-pushes-out-a-mirror-and-fails.md) | A copy that moved pushed out a spare mirror, and then failed |
@@ -1216,6 +1219,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [snakemake-resumed-checkpoint-is-empty](snakemake-resumed-checkpoint-is-empty.md) | A resumed workflow saw none of its checkpoint's files |
 | [warm-cache-loses-files](warm-cache-loses-files.md) | Files in a kept cache passed for absent |
 | [snakemake-hard-link-keeps-old-content](snakemake-hard-link-keeps-old-content.md) | A hard link made a copy from tape pass for the user's file |
+| [snakemake-keeps-outputs-of-old-content](snakemake-keeps-outputs-of-old-content.md) | Snakemake kept the outputs of a file's old content |
 | [snakemake-glob-sees-passing-copies](snakemake-glob-sees-passing-copies.md) | A Snakefile's glob saw copies from tape |
 | [snakemake-copy-leaks-into-folder-input](snakemake-copy-leaks-into-folder-input.md) | A job that read a user's folder got another job's file from tape |
 | [zarr2-reads-retired-chunk-as-zeros](zarr2-reads-retired-chunk-as-zeros.md) | Zarr 2 read a retired chunk as its fill value |

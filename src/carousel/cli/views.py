@@ -304,7 +304,7 @@ def ending(now: CampaignStatus) -> str:
         text += ", ".join(now.redos)
     if now.skipped:
         text += f"; {count(now.skipped, 'unknown input')} skipped"
-    if not now.ended or now.why.commands:
+    if not now.ended or now.why.commands or now.left_out:
         text += f"\n  {now.why.message}"
     return "\n  ".join([text, *now.why.commands])
 

@@ -8,6 +8,7 @@ from dataclasses import replace
 
 import msgspec
 
+from carousel.common.units import count
 from carousel.core.blocks import endings, kinds, outputs, steps
 from carousel.core.blocks.block import Block
 from carousel.core.blocks.look import Look
@@ -31,6 +32,10 @@ from carousel.protocol.status import CampaignStatus, Status, Why
 
 _MILD = ("none", "drives", "slots", "buffer")  # limits that trouble with a destination goes before
 MAX_PATTERNS_SHOWN = 5
+_LEFT_OUT = (
+    "it has left out {} in which no file matches `files`. If each should have one, redo those"
+    " tasks, with that file in `required_outputs`"
+)
 
 
 def site_status(engine: Engine[Scheduler], ids: Iterable[int] | None = None) -> Status:
@@ -190,6 +195,8 @@ class _Rows:
             row.why = kinds.ROUTES_UNMATCHED(row.name, patterns=patterns).why()
             return
         row.why = flaw.why() if flaw else row.why
+        if row.left_out and row.tasks:
+            row.why = _noting(row.why, _LEFT_OUT.format(count(row.left_out, "output")))
         if patterns:
             row.why = _noting(
                 row.why, f"so far, no delivered file matches {patterns} in its routes"

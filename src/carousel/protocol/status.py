@@ -152,6 +152,7 @@ class CampaignStatus(View, kw_only=True):
     pending: CampaignState | None = None  # it was cancelled, but has not ended: it is in this state
     seeking: bool = False  # it is not yet known whether some of its outputs still exist
     delivers: bool = False  # if it is held or waits for its parent: outputs are on their way
+    left_out: int = 0  # for an ended step: outputs before it with no file that `files` requires
 
     @property
     def ended(self) -> bool:

@@ -4,9 +4,11 @@ import asyncio
 
 import pytest
 
+from carousel.cli import views
 from carousel.coordinator.steps import remainder
 from carousel.protocol import commands as c
 from tests.support.deliveries import OWN, URL, Moving
+from tests.support.expected_failures import known
 from tests.support.productions import Works
 from tests.support.scheduler import FOR_GOOD
 
@@ -52,6 +54,7 @@ def test_the_remainder_names_such_an_input_until_the_pattern_is_optional():
     total = site.catalog.campaign("total")
     for _ in "before", "after":
         assert asyncio.run(remainder(site.catalog, total)).nonzero()[0].tolist() == [0]
+        assert not site.status("total").left_out
         assert (site.status("total").inputs_missing, site.status("total").ending) == (
             1,
             "incomplete",
@@ -94,3 +97,36 @@ def test_collect_leaves_a_result_whose_inputs_have_no_file_for_its_step_any_more
     assert not site.collect("total").tasks and site.places[there.url].files == old
     site.collect("total", unreplaced=True)
     assert not site.places[there.url].files
+
+
+def one_output_lacks_the_file() -> Works:
+    site = Works()
+    site.makes["reco"] = lambda task: ["a.root" if task else "error.txt"]
+    site.head("reco")
+    site.step("pairs", "reco", {"files": ["a.root"], "files_per_task": 2})
+    site.step("total", "pairs", {"group_by": "all"})
+    site.wait(2_000)
+    return site
+
+
+@pytest.mark.parametrize("cure", ["redo", "optional"])
+def test_an_output_that_never_had_the_file_is_counted_down_the_chain(cure):
+    site = one_output_lacks_the_file()
+    for _ in "before", "after":
+        assert [site.status(it).left_out for it in ("reco", "pairs", "total")] == [0, 1, 1]
+        assert "left out 1 output in which" in views.ending(site.status("total"))
+        site.restart()
+    if cure == "optional":
+        site.amend("pairs", optional_files=["a.root"])
+    else:
+        site.makes["reco"] = lambda _: ["a.root"]
+        site.redo("reco", [0, 1])
+        site.settle()
+    for _ in "before", "after":
+        assert (site.status("total").left_out, site.status("total").ending) == (0, "complete")
+        site.restart()
+
+
+@known("journal/bugs/output-with-no-file-is-left-out.md")
+def test_a_sum_that_lacks_such_an_output_is_not_complete():
+    assert one_output_lacks_the_file().status("total").ending != "complete"

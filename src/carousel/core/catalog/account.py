@@ -10,6 +10,7 @@ from carousel.core.catalog.state import Catalog
 from carousel.core.catalog.succession import (
     dropped_out,
     forgotten_redo,
+    required_patterns,
 )
 from carousel.protocol.alarms import Alarm
 from carousel.protocol.status import CampaignStatus
@@ -97,7 +98,10 @@ def add_parent(campaign: Campaign, step: Step, row: CampaignStatus, parent: Camp
     row.reads, row.forming = parent.name, campaign.facts.growing and not campaign.ended
     if is_final(step.parent) and not campaign.is_sample:
         missing = parent.tasks - parent.committed + parent.inputs_missing
-        missing += 0 if campaign.facts.growing else len(dropped_out(campaign))
+        missing += (dropped := 0 if campaign.facts.growing else len(dropped_out(campaign)))
+        row.left_out = parent.left_out
+        if row.state == "done" and required_patterns(campaign) and not step.raw:
+            row.left_out += max(parent.committed - step.read - dropped, 0)
         # A step that was cancelled has not formed all its tasks, or would not for a later output.
         row.inputs_missing = max(missing, int(bool(parent.reads) and parent.state == "cancelled"))
 

@@ -90,6 +90,7 @@ class FormedTasks(TaskBatch):
         self.closure = Column(np.uint8)  # UNTOLD, COMPLETE or CUT
         self.is_dissolved, self.dissolved = Column(np.bool_), 0  # and how many are
         self._first_reader = Column(np.int32)  # by the parent's key: its key here, plus one
+        self.read = 0  # how many of the parent's keys have one, unless it is `raw`
         # By the parent's key: a dissolved task was to read it, and no other has taken it yet.
         self._is_released, self._released = Column(np.bool_), 0
         self.names = _Numbers(self.key)
@@ -132,6 +133,7 @@ class FormedTasks(TaskBatch):
         read, at = np.unique(sources, return_index=True)
         new = first[read] == 0  # an output's pieces may come in two pages of a checkpoint
         first[read[new]] = np.repeat(keys, counts)[at[new]] + 1
+        self.read += int(np.count_nonzero(new))
         self._release(read, False)
         self.row.extend(np.full(len(keys), NONE))
         self.repeat(keys)
@@ -155,7 +157,9 @@ class FormedTasks(TaskBatch):
         self.is_dissolved.values[keys] = True
         self.dissolved += len(keys)
         self._first_reader.values[read := self.sources_of(keys)[0]] = 0
+        before = self._released
         self._release(read, True)
+        self.read -= self._released - before
 
     def _release(self, sources: Ints, is_released: bool) -> None:
         if is_released or self._released:
@@ -180,6 +184,7 @@ class FormedTasks(TaskBatch):
             sources, counts = self.sources_of(standing)
             read, at = np.unique(sources, return_index=True)
             self._first_reader.values[read] = np.repeat(standing, counts)[at] + 1
+            self.read = len(read)
             self._release(read, False)
 
     def sources_of(self, keys: Ints) -> tuple[Ints, Ints]:
