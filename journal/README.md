@@ -208,6 +208,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [lost-readers](lost-readers.md) | A lost reader excuses only a stage that wrote to nothing else |
 | [older-scripts](older-scripts.md) | The tests that stand for older scripts with no verdict |
 | [scripts-before-0.6.0](scripts-before-0.6.0.md) | The testers' scripts before 0.6.0 |
+| [wrong-results-that-remain](wrong-results-that-remain.md) | The scripts of lost data and wrong results on the merged fixes, and what remains |
 | [pages-that-disagreed](pages-that-disagreed.md) | Eighteen places where the manual's pages disagreed |
 | [racks-at-the-gate](racks-at-the-gate.md) | Racks at the start gate, and a generation for every start |
 | [resuming-cut-calls](resuming-cut-calls.md) | The tracer finishes a system call that it has cut short |

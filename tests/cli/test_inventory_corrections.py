@@ -113,8 +113,8 @@ def test_a_task_that_is_skipped_keeps_its_name_and_all_its_inputs(carousel):
     books = carousel.json("outputs", "pairs", "--remainder", "left.csv")["books"]
     assert (books["declared"], books["committed"], books["skipped"]) == (3, 1, 2)
     assert (carousel.folder / "left.csv").read_text().split()[1:] == [
-        *("y,/pairs/f001.dat,3", "y,/late/a,3", "y,/pairs/f003.dat,3"),
-        *("z,/pairs/f002.dat,3", "z,/late/a,3", "z,/pairs/f003.dat,3"),
+        *("y,/pairs/f001.dat,", "y,/late/a,", "y,/pairs/f003.dat,yes"),
+        *("z,/pairs/f002.dat,", "z,/late/a,", "z,/pairs/f003.dat,yes"),
     ]
 
 

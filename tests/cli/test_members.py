@@ -16,6 +16,7 @@ import pytest
 
 from carousel.client import Client
 from tests.support.clusters import Shell
+from tests.support.expected_failures import known
 
 BAD_INPUT, HELD, INCOMPLETE = 2, 3, 7
 COPY = ["cp", "{inputs}", "{output}"]
@@ -185,6 +186,15 @@ def test_a_pattern_does_not_pass_over_an_unindexed_bundle_with_another_suffix(ca
     for pattern in "/odd/*.pack/odd.txt", "/odd/*/odd.txt":
         campaign = carousel.campaign("odd", COPY, {"members": pattern})
         assert "no index" in carousel("submit", campaign, status=BAD_INPUT)
+
+
+@known("journal/bugs/unindexed-bundle-with-another-suffix.md")
+def test_nor_over_one_whose_suffix_no_indexed_bundle_has(carousel):
+    for name in "a.tar", "b.pack":
+        add(carousel, f"mixed/{name}", lambda path: write_tar(path, {"mixed.txt": b"1"}))
+    carousel("inventory", "index", "/mixed/a.tar")
+    campaign = carousel.campaign("mixed", COPY, {"members": "/mixed/*/mixed.txt"})
+    assert "no index" in carousel("submit", campaign, status=BAD_INPUT)
 
 
 def test_a_corrected_bundle_of_the_same_size_needs_a_new_index(carousel):

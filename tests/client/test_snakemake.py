@@ -7,6 +7,7 @@ import pytest
 
 from tests.support.batch_systems import users_python
 from tests.support.clusters import Shell
+from tests.support.expected_failures import known
 
 TAPE = {"reads/a.txt": "reads\n", "reads/lines.txt": "1\n2\n3\n", "old/a.txt": "archived\n"}
 
@@ -226,6 +227,14 @@ def test_a_tool_finds_the_declared_files_beside_a_copy(snakemake, tmp_path):
     made = own | {"reads/a.txt.idx": "index\n", "out": "index\nown\n"}
     assert snakemake() == made
     assert snakemake("--forceall") == made
+
+
+@known("journal/copies-and-absence.md")
+def test_an_undeclared_file_beside_a_copy_is_as_with_no_plug_in(snakemake, tmp_path):
+    command = "cat {input}.own > out || true; echo index > {input}.idx"
+    rule = ONE.replace("cp {input} out", command)
+    write(tmp_path, own := {"Snakefile": rule, "reads/a.txt.own": "own\n"})
+    assert snakemake() == own | {"out": "own\n", "reads/a.txt.idx": "index\n"}
 
 
 @pytest.mark.parametrize("name", ["old/a.txt", "old/{x}.txt"])

@@ -14,6 +14,7 @@ from carousel.site.local import LocalCluster
 from carousel.tape import online_files, permits
 from tests.support.bench import needs_namespaces
 from tests.support.clusters import Shell, write_files
+from tests.support.expected_failures import known
 from tests.support.exports import tree
 from tests.support.hsm import start_on_hsm
 from tests.support.sites import eventually
@@ -150,3 +151,18 @@ def test_the_library_needs_no_drive_for_a_file_that_is_online(tmp_path):
     assert [row[0] for row in eventlog.read(tmp_path / "journal", "tape-library")].count(
         "read"
     ) == 1
+
+
+@known("journal/one-deleter-for-each-copy.md")
+def test_a_file_with_no_checksum_gives_no_other_result_after_it_has_rotted(tmp_path):
+    carousel, ((file, data),) = Shell(tmp_path), write_files(tmp_path / "raw", 1, 100).items()
+    carousel.init("--archive", "raw", "--site-buffer", "--coordinators", 1)
+    with carousel.cluster(), Client(carousel.site) as client:
+        carousel("inventory", "scan", "raw")
+        for name in "before", "after":
+            carousel("submit", carousel.campaign(name, SUMS, {"files": "/*"}, retries=0))
+            client.wait([name])
+            client.fetch(name, tmp_path / name)
+            eventually(lambda: not list(tmp_path.glob("cluster/data/s*/pins/*")))
+            (tmp_path / "raw" / file).write_bytes(bytes(len(data)))
+    assert tree(tmp_path / "after") in ({}, tree(tmp_path / "before"))

@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from carousel.protocol.shell import SCRIPT
+from tests.support.expected_failures import known
 
 # A library that goes back to its caller after a fault, as ROOT's does to the prompt.
 LIBRARY = """
@@ -69,6 +70,11 @@ async def test_java_may_catch_faults_but_not_die_of_one(bench, build):
     assert await bench.run(SCRIPT, f"{build('java')} stst; echo", ">", "x")
     why = await bench.fail(SCRIPT, f"{build('java')} sd | cat; echo", ">", "x")
     assert "java was ended by signal 11" in why.log_tail
+
+
+@known("journal/bugs/grep-that-matters-is-excused.md")
+async def test_a_crash_that_a_native_library_of_java_catches_fails_the_attempt(bench, build):
+    assert await bench.lacks(SCRIPT, f"{build('java', 'libreco.so')} s; echo", ">", "x")
 
 
 @pytest.mark.skipif(not shutil.which("java"), reason="Java is not installed")

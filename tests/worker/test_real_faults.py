@@ -11,6 +11,7 @@ from carousel.protocol import excuses
 from carousel.protocol.commands import CampaignSpec, Excuses
 from carousel.protocol.shell import SCRIPT
 from tests.support.bench import line_to_add
+from tests.support.expected_failures import known
 from tests.support.payloads import MAY_FAIL
 
 pytestmark = pytest.mark.usefixtures("no_notice")
@@ -98,6 +99,12 @@ async def test_a_script_with_no_failed_process_needs_no_line(bench, lines):
 async def test_by_default_only_an_answer_that_was_asked_for_is_no_failure(bench, lines, lacking):
     may_fail = CampaignSpec(name="a", command=["a"]).may_fail
     assert await bench.lacks(SCRIPT, f"{lines}; echo", ">", "x", may_fail=may_fail) == lacking
+
+
+@known("journal/bugs/subshell-failure-passes-as-an-answer.md")
+async def test_a_subshell_that_gives_up_after_a_count_has_failed(bench):
+    lines = 'echo "$(grep -c absent {input} || exit 1; cat {input})"'
+    assert await bench.lacks(SCRIPT, lines, ">", "x", may_fail=[])
 
 
 async def test_an_untraced_script_is_judged_by_its_own_status(bench):

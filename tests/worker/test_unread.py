@@ -1,11 +1,15 @@
 """A command that opens some of the inputs that it is handed must open them all."""
 
+import asyncio
+
 import pytest
 
 from carousel.client import mapped_task
 from carousel.protocol import shell
 from carousel.protocol.shell import FUNCTION, SCRIPT
 from tests.support.bench import line_to_add
+from tests.support.expected_failures import known
+from tests.support.sites import until
 
 
 def two(bench, second=b"b"):
@@ -37,6 +41,26 @@ async def test_an_input_that_is_named_and_passed_over_fails_the_attempt(bench, s
 )
 async def test_a_command_that_chooses_or_moves_its_inputs_commits(bench, script):
     assert await bench.run(SCRIPT, script, ">", "x", **two(bench))
+
+
+OPEN_BUG = known("journal/bugs/named-input-is-not-read.md")
+
+
+@OPEN_BUG
+@pytest.mark.parametrize("script", [": {inputs_file}; cat {input0}", ": {inputs}; echo 0"])
+async def test_so_does_one_in_a_list_and_one_of_a_command_that_opens_none(bench, script):
+    assert await bench.lacks(SCRIPT, script, ">", "x", **two(bench))
+
+
+@OPEN_BUG
+async def test_an_input_is_not_read_because_another_task_has_opened_it(bench, tmp_path):
+    named, go = tmp_path / "named", tmp_path / "go"
+    script = f"ln -s {{input1}} {named}; until [[ -e {go} ]]; do sleep 0.05; done; cat {{input0}}"
+    running = asyncio.create_task(bench.lacks(SCRIPT, script, ">", "x", **two(bench)))
+    await until(named.exists)
+    named.read_bytes()
+    go.touch()
+    assert await running
 
 
 async def test_an_empty_input_need_not_be_opened(bench):

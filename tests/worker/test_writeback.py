@@ -73,7 +73,15 @@ async def test_nor_does_one_on_another_file_system(bench, failing_disk, tmp_path
         assert await bench.run("sh", "-c", "echo a > t; rm t; echo", ">", "x")
 
 
-async def test_nor_does_one_that_stays_on_another_disk(bench, failing_disk, tmp_path):
+SMALL_FILE = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="journal/bugs/lost-write-to-kept-file-commits.md",
+)
+
+
+@pytest.mark.parametrize("size", [BYTES, pytest.param(1, marks=SMALL_FILE)])
+async def test_nor_does_one_that_stays_on_another_disk(bench, failing_disk, tmp_path, size):
     with tempfile.TemporaryDirectory(" disk", dir="/dev/shm") as other:
         if (failing := os.stat(other).st_dev) == tmp_path.stat().st_dev:
             pytest.skip("there is no other file system")
@@ -81,7 +89,7 @@ async def test_nor_does_one_that_stays_on_another_disk(bench, failing_disk, tmp_
         failing_disk.with_name("mounts").write_text(f"/dev/sdz {point} ext4 rw,relatime 0 0\n")
         failing_disk.write_text(f"syncfs fails on {failing}")
         # Linux counts no page of /dev/shm, so the bytes go to a real disk.
-        script = f"head -c {BYTES} /dev/zero > {tmp_path}/kept; echo"
+        script = f"head -c {size} /dev/zero > {tmp_path}/kept; echo"
         with pytest.raises(OSError, match="Input/output error"):
             await bench.run("sh", "-c", script, ">", "x")
         assert await bench.run("head", "-c", str(BYTES), "/dev/zero", ">", "x")
