@@ -38,10 +38,13 @@ def _sizes(pattern: str) -> dict[str, int]:
     return {row["file"]: int(row["size"]) for lines in listings for row in csv.DictReader(lines)}
 
 
-def _submit(client: Client) -> None:
+def _submit(client: Client, task_bytes_per_s: int | None) -> None:
     draw, sizes, shared = random.Random(plan()["seed"]), _sizes("raw*.csv"), _sizes("calib*.csv")
     names = [f"{{input{n}}}" for n in range(1 + len(shared))]
-    command = ["sh", "-c", SCRIPT.replace("$RECORD", str(RECORD.resolve())), "sh", *names]
+    script = SCRIPT.replace("$RECORD", str(RECORD.resolve()))
+    if task_bytes_per_s:
+        script = f'sleep $(($(stat -Lc %s "$1") / {task_bytes_per_s}))\n{script}'
+    command = ["sh", "-c", script, "sh", *names]
     read_bytes = 0
     for name, share in CAMPAIGNS.items():
         files = [file for file in sizes if draw.random() < share]
@@ -57,14 +60,14 @@ def _submit(client: Client) -> None:
     note("job", tape_bytes=sum(sizes.values()), read_bytes=read_bytes, fullest_bytes=fullest)
 
 
-def run() -> None:
+def run(task_bytes_per_s: int | None) -> None:
     hosts = plan()
     note("plan", **hosts)
     with Client(CLUSTER, patience_s=PATIENCE_S) as client:
         client.command(Limit(drives=0))
         for listing in CLUSTER.glob("*.csv"):
             client.add_inventory(listing)
-        _submit(client)
+        _submit(client, task_bytes_per_s)
         while sum(pool.workers for pool in client.status().pools) < len(hosts["workers"]):
             time.sleep(1)
         client.command(Limit(drives=hosts["drives"]))

@@ -22,7 +22,7 @@ def _events(folder: Path) -> list[list]:
     ]
 
 
-def _attempts(workers: list[dict], zero: float) -> pl.DataFrame:
+def _attempts(records: Path, workers: list[dict], zero: float) -> pl.DataFrame:
     """Return each attempt's times: start, the command's `began` and `ended`, end, and verdict."""
     rows = {}
     for worker in workers:
@@ -30,8 +30,8 @@ def _attempts(workers: list[dict], zero: float) -> pl.DataFrame:
             row = rows.setdefault(attempt, {"node": worker["name"]})
             row[kind] = at - zero
             row["won"] = more == ["accepted"]
-        path = worker["host"] / "commands.txt"
-        for attempt, began, ended in map(str.split, path.open() if path.exists() else []):
+    for path in records.rglob("commands.txt"):
+        for attempt, began, ended in map(str.split, path.read_text().splitlines()):
             rows[int(attempt)] |= {"began": float(began) - zero, "ended": float(ended) - zero}
     return pl.DataFrame(list(rows.values()), infer_schema_length=None)
 
@@ -54,6 +54,8 @@ def _within(rows: pl.DataFrame, start: str, end: str, until: float) -> float:
 def _machines(records: Path, machines: list[dict], begin: float, end: float) -> None:
     """Print the use of cores, network and disks: the median machine of a role, and the busiest."""
     meters = pl.DataFrame([row | {"host": str(row["host"])} for row in notes(records, "meter")])
+    if meters.is_empty():
+        return
     roles = pl.DataFrame([row | {"host": str(row["host"])} for row in machines])
     spans = meters.filter(col("at").is_between(begin, end)).group_by("host")
     used = spans.agg(pl.all().max() - pl.all().min()).join(roles, on="host")
@@ -89,6 +91,17 @@ def _last(name: str, rows: pl.DataFrame, start: str, end: str) -> None:
     tables.table(head, [[node, *(f"{it:.1f}" for it in rest)] for node, *rest in shown])
 
 
+def _drives(reads: pl.DataFrame, bytes_per_s: float, begin: float, end: float) -> None:
+    """Print what the drives did in a span. A read lasts until its receivers have caught up."""
+    reads = reads.with_columns(read_s=col("start_s") + col("size") / bytes_per_s)
+    reads = reads.with_columns(col("start_s", "read_s", "end_s") - begin)
+    steps = {"reading": ("start_s", "read_s"), "held by receivers": ("read_s", "end_s")}
+    parts = {step: _within(reads, *span, end - begin) for step, span in steps.items()}
+    whole_s = (end - begin) * reads["drive"].n_unique()
+    name = f"drives, {begin:.0f} to {end:.0f} s"
+    tables.shares(name, parts, whole_s, "without an order, moving or mounting")
+
+
 def _rates(verb: str, rows: pl.DataFrame, took_s: float) -> None:
     """Print the rate at which files were staged, or were removed after their last commit."""
     each = np.histogram(rows[verb], np.arange(0, took_s + 30, 30), weights=rows["size"])[0]
@@ -101,10 +114,10 @@ def report(records: Path) -> None:
     [plan], [job], [began] = (notes(records, kind) for kind in ("plan", "job", "began"))
     zero, machines, status = began["at"], notes(records, "machine"), notes(records, "status")
     workers, nodes = ([it for it in machines if it["role"] == r] for r in ("workers", "storage"))
-    attempts, copies = _attempts(workers, zero), _copies(nodes, zero)
+    attempts, copies = _attempts(records, workers, zero), _copies(nodes, zero)
     mounts, reads = journal.tables(began["host"], zero)
     won, staged = attempts.filter("won"), copies.drop_nulls("staged")
-    took_s, gb = won["verdict"].max(), job["tape_bytes"] / 1e9
+    took_s, gb = won["verdict"].max(), job["tape_bytes"] * plan["scale"] / 1e9
     tape_s = plan["mount_s"] + job["tape_bytes"] / plan["drives"] / plan["drive_bytes_per_s"]
     print(f"{gb:.0f} GB took {took_s:.1f} s. The drives need {tape_s:.1f} s.")
     links = Counter()
@@ -114,7 +127,7 @@ def report(records: Path) -> None:
     firsts = staged.sort("staged").unique("file", keep="first")
     lasts = staged.sort("staged").unique("file", keep="last").drop_nulls("removed")
     for verb, rows in (("staged", firsts), ("removed", lasts)):
-        _rates(verb, rows, took_s)
+        _rates(verb, rows.with_columns(col("size") * plan["scale"]), took_s)
     print(f"{len(mounts)} mounts, {len(reads) / len(firsts):.3f} reads a file,", end=" ")
     print(f"{len(attempts)} attempts for {len(won)} tasks.")
     print("Killed:", [(it["name"], round(it["at"] - zero)) for it in notes(records, "kill")], "\n")
@@ -125,11 +138,9 @@ def report(records: Path) -> None:
     }
     tables.finishing("s", ends)
     until = ends["drives read"].quantile(0.9)
-    # A read's own span includes the time for which its drive was held.
-    done = reads.filter(col("end_s") <= until).join(firsts.select("file", "size"), on="file")
-    reading_s = done["size"].sum() / plan["drive_bytes_per_s"]
-    parts = {"reading": reading_s, "mounting": len(mounts) * plan["mount_s"]}
-    tables.shares("drives", parts, until * plan["drives"], "waiting for room or a receiver")
+    sized = reads.join(copies.select("copy", "size"), on="copy")
+    for span in (0, until), (HELD_FROM_S, min(until, HELD_FROM_S + 300)):
+        _drives(sized, plan["drive_bytes_per_s"], *span)
     steps = {
         "fetching": ("start", "began"),
         "running": ("began", "ended"),

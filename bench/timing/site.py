@@ -44,6 +44,7 @@ def found(
     share_gb: float,
     calibrations: int,
     seed: int,
+    scale: int,
     **hosts,
 ):
     servers = [
@@ -51,7 +52,8 @@ def found(
         for n, host in enumerate(hosts["servers"], 1)
     ]
     library = LibraryConfig(drives=drives, mount_s=MOUNT_S, server=servers)
-    share_bytes = int(share_gb * 1e9)
+    library = replace(library, drive_bytes_per_s=library.drive_bytes_per_s // scale)
+    share_bytes, file_bytes = int(share_gb * 1e9 / scale), file_mb * 10**6 // scale
     site = init.create(
         CLUSTER,
         cap_bytes=share_bytes * len(hosts["storage"]),
@@ -66,16 +68,16 @@ def found(
         for kind in ("coordinator", "storage")
     }
     init.save(site.folder, replace(site.cluster, **reachable))
-    count = round(seconds * library.drive_bytes_per_s / (file_mb * 10**6))
-    datasets = {f"raw{seed}-{drive}": (count, (file_mb * 10**6)) for drive in range(drives)}
-    datasets |= {"calibrations": (calibrations, CALIBRATION_BYTES)} if calibrations else {}
+    count = round(seconds * library.drive_bytes_per_s / file_bytes)
+    datasets = {f"raw{seed}-{drive}": (count, file_bytes) for drive in range(drives)}
+    datasets |= {"calibrations": (calibrations, CALIBRATION_BYTES // scale)} if calibrations else {}
     for name, files in datasets.items():  # each dataset gets a cartridge
         ingest.generate(*files, site.folder, library, site.folder / f"{name}.csv", name, 10**13)
     facts = {"drives": drives, "drive_bytes_per_s": library.drive_bytes_per_s, "mount_s": MOUNT_S}
-    PLAN.write_text(json.dumps(hosts | facts | {"seed": seed}))
+    PLAN.write_text(json.dumps(hosts | facts | {"seed": seed, "scale": scale}))
 
 
-def node(host: str, slots: int, scratch: Path) -> None:
+def node(host: str, slots: int, scratch: Path, is_metered: bool) -> None:
     role, name = role_of(host)
     journal = f"--journal={RECORD.resolve()}"
     scratch.mkdir(exist_ok=True)
@@ -97,7 +99,10 @@ def node(host: str, slots: int, scratch: Path) -> None:
         # The child is never reaped, so its id stays good for `kill`.
         child = subprocess.Popen(["carousel", *words], stderr=log, start_new_session=True)
     PID.write_text(str(child.pid))
-    meter(child.pid)
+    if is_metered:
+        meter(child.pid)
+    else:
+        signal.pause()
 
 
 def kill(host: str, names: list[str]) -> None:
