@@ -276,6 +276,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [registering-with-rucio](registering-with-rucio.md) | Registering with Rucio |
 | [trial-and-approval](trial-and-approval.md) | A trial, and approval |
 | [slow-receivers](slow-receivers.md) | Slow receivers hold the drives up |
+| [files-on-their-way](files-on-their-way.md) | Large files on their way to the nodes |
 | [rolling-upgrade](rolling-upgrade.md) | Upgrading without a stop |
 | [members-of-bundles](members-of-bundles.md) | Naming a file inside a tar or zip, without growing the catalog |
 | [manual-in-six-parts](manual-in-six-parts.md) | The manual in six parts |

@@ -16,7 +16,7 @@ def reports(*events: tuple[float, str, str, int]) -> list[Intake]:
 
 def test_idle_time_does_not_count_and_shared_time_counts_once():
     events = (1, "begin", "a", GB), (2, "begin", "b", GB), (4, "end", "a", GB), (5, "end", "b", GB)
-    assert reports(*events) == [Intake(GB / 2, 3)]
+    assert reports(*events) == [Intake(GB / 2)]
 
 
 def test_small_files_are_not_measured():
@@ -25,4 +25,4 @@ def test_small_files_are_not_measured():
 
 def test_a_failed_transfer_costs_its_time():
     events = (0, "begin", "a", GB), (6, "end", "a", 0), (6, "begin", "b", GB), (10, "end", "b", GB)
-    assert reports(*events) == [Intake(GB / 10, 5)]
+    assert reports(*events) == [Intake(GB / 10)]

@@ -21,6 +21,7 @@ from carousel.tape import copy_sender
 from carousel.tape.simulator import conditions, library, recipe, server
 from carousel.tape.simulator.cartridge import CHUNK_BYTES, Shelf
 from carousel.transfer import pipe, ranges
+from carousel.transfer.client import StorageClient
 from tests.support.clusters import Shell
 from tests.support.sites import fake_leader, make_site, paused_node, running, until
 from tests.support.tape import Rig, archive, rigged, storage, violations
@@ -100,6 +101,24 @@ async def test_the_queue_outlives_a_leader(tmp_path):
             (hello,) = await until(lambda: rig.leader.of(TapeHello))
     assert [(v.visit, v.cartridge, v.reads) for v in hello.visits] == [(7, "T0", reads[1:])]
     assert [drive.state for drive in hello.drives] == ["down", "down"]
+
+
+async def test_each_leader_hears_of_the_large_files_that_are_on_their_way(tmp_path, monkeypatch):
+    monkeypatch.setattr(copy_sender, "REPORTED_BYTES", LARGE // SCALE)
+    monkeypatch.setattr(StorageClient, "pull", lambda *_: asyncio.Future())
+    site, files = prepare(tmp_path, [SMALL, LARGE])
+    rig = Rig(site, files, None)
+
+    def travelling():
+        return [file for report in rig.leader.of(TapeReport) for file in report.travelling]
+
+    async with asyncio.timeout(60), contextlib.AsyncExitStack() as stack:
+        async with fake_leader(site) as rig.leader:
+            await stack.enter_async_context(rig.tape())
+            [_, large] = rig.recall(1, "T0")
+            assert await until(travelling) == [large.file]
+        async with fake_leader(site, epoch=2) as rig.leader:
+            assert await until(travelling) == [large.file]
 
 
 async def test_drives_stream_on_with_no_leader(tmp_path):

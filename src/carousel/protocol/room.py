@@ -13,7 +13,6 @@ class Intake(Message):
     """How the node's latest large files have come from tape."""
 
     bytes_per_s: float  # while any was arriving
-    file_s: float  # in the mean
 
 
 class TakeCopy(Message):

@@ -223,3 +223,5 @@ class TapeReport(Message):
     ended: list[int] = []  # visits that will read no more
     drives: list[Drive] = []  # those that began or ended a visit, went down or came back
     obstacles: list[Obstacle] | None = None  # all that there are now, if that has changed
+    # Large files that have left tape for their nodes. After a hello, all that are on their way.
+    travelling: list[int] = []

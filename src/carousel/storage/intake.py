@@ -19,29 +19,29 @@ class IntakeMeter:
         self, send: Callable[[Intake], object], clock: Callable[[], float] = time.monotonic
     ) -> None:
         self._send, self._clock = send, clock
-        self._began: dict[object, float] = {}  # by transfer
+        self._arriving: set[object] = set()
         self._counted_at = self._reported_at = clock()
-        self._busy_s = self._files_s = self._files = self._bytes = 0.0
+        self._busy_s = self._bytes = 0.0
 
     def begin(self, transfer: object, size_bytes: int) -> None:
         if size_bytes >= LEAST_BYTES:
-            self._began[transfer] = self._count_time()
+            self._count_time()
+            self._arriving.add(transfer)
 
     def end(self, transfer: object, came_bytes: int) -> None:
         """`came_bytes` is 0 for a transfer that has failed."""
-        if transfer not in self._began:
+        if transfer not in self._arriving:
             return
         now = self._count_time()
-        self._files_s += now - self._began.pop(transfer)
-        self._files, self._bytes = self._files + 1, self._bytes + came_bytes
+        self._arriving.remove(transfer)
+        self._bytes += came_bytes
         if came_bytes and now >= self._reported_at + REPORT_S:
-            self._send(Intake(self._bytes / self._busy_s, self._files_s / self._files))
+            self._send(Intake(self._bytes / self._busy_s))
             self._reported_at = now
             self._busy_s, self._bytes = KEPT * self._busy_s, KEPT * self._bytes
-            self._files_s, self._files = KEPT * self._files_s, KEPT * self._files
 
     def _count_time(self) -> float:
         now = self._clock()
-        self._busy_s += (now - self._counted_at) * bool(self._began)
+        self._busy_s += (now - self._counted_at) * bool(self._arriving)
         self._counted_at = now
         return now

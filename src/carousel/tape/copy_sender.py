@@ -8,7 +8,8 @@ from collections import defaultdict
 
 from carousel.errors import CarouselError, Corrupt, Unavailable
 from carousel.protocol.storage import Directory
-from carousel.protocol.tape import Read, ReadFailure
+from carousel.protocol.tape import Read, ReadFailure, TapeReport
+from carousel.tape.backend import Send
 from carousel.tape.places import Places
 from carousel.transfer.client import Source, StorageClient
 from carousel.transfer.wire import SourceBroke
@@ -17,6 +18,7 @@ PATIENCE_S = 5.0  # enough for a node to restart, which then costs no second rea
 SHUN_S = 1.0
 PULLS_PER_NODE = 16  # at once; each takes a thread there
 LONG_BYTES = 2 << 20  # a smaller file's download is mostly waiting
+REPORTED_BYTES = 8 << 20  # a smaller file's journey is too short for the leader to allow for
 PULLS_PER_CORE, LEAST_PULLS = 0.75, 2
 
 
@@ -35,8 +37,9 @@ class CopySender:
     their whole queues in that moment.
     """
 
-    def __init__(self, client: StorageClient, long_pulls: int = PULLS_PER_NODE) -> None:
-        self._client = client
+    def __init__(self, client: StorageClient, send: Send, long_pulls: int = PULLS_PER_NODE) -> None:
+        self._client, self._send = client, send
+        self._travelling: dict[int, int] = {}  # files, by copy
         self.silent: set[str] = set()  # by the leader's word
         self.delivered_bytes = 0
         self._accepting: set[str] = set()
@@ -52,6 +55,11 @@ class CopySender:
             self._failed_at.pop(name, None)
         self._accepting = accepting
 
+    def tell_again(self) -> None:
+        """Call it for each hello."""
+        if self._travelling:
+            self._send(TapeReport(travelling=list(self._travelling.values())))
+
     def is_down(self, node: str) -> bool:
         failed_at = self._failed_at.get(node)
         if failed_at is None:
@@ -63,6 +71,9 @@ class CopySender:
 
         Raises SourceBroke if the node has not begun the copy.
         """
+        if read.size >= REPORTED_BYTES:
+            self._travelling[read.copy] = read.file
+            self._send(TapeReport(travelling=[read.file]))
         try:
             if isinstance(data, bytes):
                 await self._client.deliver(read, data, self._patience_s(read.node))
@@ -80,6 +91,8 @@ class CopySender:
             if isinstance(error, Unavailable):
                 self._failed_at[read.node] = time.monotonic()
             return ReadFailure(read.copy, "node", str(error))
+        finally:
+            self._travelling.pop(read.copy, None)
         self._failed_at.pop(read.node, None)
         self.delivered_bytes += read.size
         return None

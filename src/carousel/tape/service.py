@@ -68,7 +68,7 @@ class _Service:
         nodes, long_pulls = site.cluster.storage, PULLS_PER_NODE
         if servers and nodes and all(node.on_loopback for node in nodes):
             long_pulls = pulls_within_machine(len(nodes))
-        self._copy_sender = CopySender(client, long_pulls)
+        self._copy_sender = CopySender(client, self._send, long_pulls)
         self._link = LeaderLink(site, "node", self._hello, self._receive, data / "epoch")
         self._link.heartbeat_ticks = 1
         self._node_health = client.node_health
@@ -147,6 +147,7 @@ class _Service:
         if self._node_health.complaints != Complaints([]):
             self._link.send(self._node_health.complaints)
         hello = self._backend.hello()
+        self._copy_sender.tell_again()
         hello.name, hello.library = self._name, self._library
         return hello
 

@@ -1,11 +1,15 @@
 """Slow storage nodes, and those that reconnect, do not hold the drives up."""
 
-from collections import Counter
+import itertools
+import math
+from collections import Counter, defaultdict
 
 import pytest
 
 from carousel.protocol.room import Intake
-from tests.support.scheduler import READ_S, Site, each, tidy
+from carousel.protocol.tape import TapeReport
+from carousel.sim.library import TapeService
+from tests.support.scheduler import FILE_BYTES, Site, each, tidy
 
 
 def copies_by_node(speeds: list[float], shares: tuple[int, ...] = (200,) * 4) -> list[int]:
@@ -14,7 +18,7 @@ def copies_by_node(speeds: list[float], shares: tuple[int, ...] = (200,) * 4) ->
     nodes, visits = list(site.nodes.storage.values()), site.engine.scheduler.visits
     site.wait(1)
     for node, speed in zip(nodes, speeds, strict=True):
-        node.send(Intake(speed, 1))
+        node.send(Intake(speed))
     visits.on_arrival, on_arrival = (
         lambda copies: counts.update(it.store.name for it in copies) or on_arrival(copies),
         visits.on_arrival,
@@ -37,20 +41,74 @@ def test_a_slow_node_still_takes_what_the_others_have_no_room_for():
     assert copies_by_node([1e6, 100e6, 100e6], (200, 1, 1))[0] > 200
 
 
-def most_on_order(arrival_s: float) -> int:
-    site, counts = Site(tidy(400, 200), shares=(20,) * 4), [0]
-    site.wait(1)
-    for node in site.nodes.storage.values():
-        node.send(Intake(100e6, arrival_s))
-    site.submit("reco", each(range(400)), seconds=1)
-    for _ in range(20):
-        site.wait(5)
-        counts += [len(it.pending) for it in site.engine.scheduler.visits.open.values()]
-    return max(counts)
+class SlowLinks(Site):
+    """A file reaches its node `journey_s(file)` after its read, and tape says that it has left."""
+
+    def __init__(self, table, journey_s, **site):
+        self.journey_s, self.on_the_way, self.spans = journey_s, [], defaultdict(list)
+        self.most_pending = self.most_to_one_node = 0
+        super().__init__(table, **site)
+        [self.tape] = (it for it in self.nodes if isinstance(it, TapeService))
+        self.tape.read_ended = self._set_out
+
+    def _set_out(self, drive, read, start_s, end_s, aborted):
+        del self.tape.reading[drive]
+        self.spans[drive].append((start_s, end_s))
+        self.on_the_way.append((end_s + self.journey_s(read.file), read))
+        self.tape.send(TapeReport(travelling=[read.file]))
+
+    def run(self, seconds):
+        for _ in range(seconds):
+            self.wait(1)
+            for _, read in (it for it in self.on_the_way if it[0] <= self.now):
+                assert self.nodes.storage[read.node].complete(read.copy)
+            self.on_the_way = [it for it in self.on_the_way if it[0] > self.now]
+            pending = [len(it.pending) for it in self.engine.scheduler.visits.open.values()]
+            to_nodes = Counter(read.node for _, read in self.on_the_way)
+            self.most_pending = max([self.most_pending, *pending])
+            self.most_to_one_node = max([self.most_to_one_node, *to_nodes.values()])
+
+    @property
+    def stood_s(self):
+        gaps = (b[0] - a[1] for its in self.spans.values() for a, b in itertools.pairwise(its))
+        return sum(gaps)
 
 
-def test_more_reads_are_on_order_while_files_take_long_to_arrive():
-    assert most_on_order(0) < most_on_order(6 * READ_S) <= 80 * 2 / 3 / 2 + 1
+def test_a_drive_goes_on_while_a_run_of_its_files_is_slow_to_arrive():
+    site = SlowLinks(tidy(200, 100), lambda file: 90 if file % 40 > 25 else 5, shares=(10,) * 4)
+    site.submit("reco", each(range(200)), seconds=1)
+    site.run(900)
+    assert len(site.spans) == 2 and site.stood_s == 0
+
+
+def test_files_that_never_arrive_leave_room_for_other_orders():
+    site = SlowLinks(tidy(200, 100), lambda file: math.inf, shares=(15,) * 4)
+    site.submit("reco", each(range(200)), seconds=1)
+    site.run(600)
+    assert 10 < site.most_pending <= 60 * 2 / 3 / 2 + 1
+
+
+def test_files_that_take_time_to_arrive_are_not_packed_while_gaps_are_many():
+    site = SlowLinks(tidy(201, 100), lambda file: 35, shares=(4,) * 20)
+    site.submit("reco", [[file, 200] for file in range(200)], seconds=1)
+    site.run(200)
+    buffer, site.most_to_one_node = site.engine.scheduler.buffer, 0
+    pack = buffer.pack
+    buffer.pack = lambda _: pack(True)
+    site.run(400)
+    assert buffer.packing and site.most_to_one_node <= 2
+
+
+def test_they_are_packed_once_large_gaps_are_scarce():
+    site = Site(tidy(40), shares=(4,) * 8)
+    buffer = site.engine.scheduler.buffer
+    buffer.measure()
+    buffer.pack(True)
+    buffer.note_travel()
+    buffer.expect(4 * FILE_BYTES)
+    for file in range(28):
+        buffer.reserve(file, FILE_BYTES)
+    assert buffer.largest_gap_bytes == 4 * FILE_BYTES
 
 
 def test_a_node_that_changes_its_route_keeps_its_reads():

@@ -15,7 +15,6 @@ LEAST_PACE = 1 / 16  # so that a node that has recovered is measured again
 
 class Pacing:
     def __init__(self) -> None:
-        self.arrival_s = 0.0  # that a large file takes from tape to the median node
         self._intakes: dict[Store, Intake] = {}
         self._paces: dict[Store, float] = {}  # of the slow nodes, as a part of the median speed
         self._placed_bytes = 0.0  # for each node, if all had got the same
@@ -26,7 +25,6 @@ class Pacing:
         intakes = {it: told for it, told in self._intakes.items() if it.room_bytes}
         if not intakes:
             return
-        self.arrival_s = median([it.file_s for it in intakes.values()])
         usual = median([it.bytes_per_s for it in intakes.values()])
         self._paces = {
             it: max(told.bytes_per_s / usual, LEAST_PACE)

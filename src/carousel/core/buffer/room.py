@@ -8,6 +8,8 @@ from carousel.core.buffer.table import Index
 from carousel.core.context import Context
 from carousel.protocol.listing import bytes_of
 
+ROOMY_FRACTION = 1 / 8  # of the buffer: large gaps are scarce if those that fit any file have less
+
 
 class Room:
     def __init__(self, context: Context) -> None:
@@ -18,6 +20,8 @@ class Room:
         self.room_bytes = 0  # on the nodes that can take copies now
         self.shares: tuple[int, ...] = ()  # what plans may count on
         self.packing = False
+        self._largest_bytes = 0  # of the files that are still to be read
+        self._files_travel = False  # some are so large that their way to a node takes time
         self.pacing = Pacing()
         self._most_bytes = math.inf  # under the operator's limit, on the books of all nodes
         self._most_with_mirrors = math.inf  # they leave an absent node its part of that limit
@@ -99,6 +103,23 @@ class Room:
         """Put each copy on the fullest node that has room, which keeps the largest gaps whole."""
         self.packing = packing
 
+    def expect(self, largest_bytes: int) -> None:
+        self._largest_bytes = largest_bytes
+
+    def note_travel(self) -> None:
+        self._files_travel = True
+
+    def _must_pack(self) -> bool:
+        """Packing sends several files down one link at once. If that slows them, it waits until
+        large gaps are really scarce.
+        """
+        if not (self.packing and self._files_travel):
+            return self.packing
+        gaps = [store.room_bytes - store.used_bytes for store in self._open]
+        roomy_bytes = sum([gap for gap in gaps if gap >= self._largest_bytes])
+        roomy_bytes -= max(gaps)  # which the next copy may break
+        return roomy_bytes < ROOMY_FRACTION * self.room_bytes
+
     def shun(self, store: Store) -> None:
         """Place nothing on a node that refuses copies, until `forgive`."""
         if store in self._open:
@@ -119,7 +140,7 @@ class Room:
         due = self.pacing.due(stores)
         self._turn = turn = (self._turn + 1) % len(due)
         store, other = due[turn], due[turn - 1]
-        if self.packing:
+        if self._must_pack():
             store = min(
                 stores, key=lambda s: ((left := s.room_bytes - s.used_bytes - size) < 0, left)
             )

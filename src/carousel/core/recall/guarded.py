@@ -128,6 +128,7 @@ class Guarded(ABC):
 
     def _put_in_force(self, plan: Proof) -> None:
         self.plan = plan
+        self._buffer.expect(plan.largest_bytes)
         self._buffer.pack(plan.gap_bytes > PACKING_FRACTION * self._buffer.room_bytes)
 
     @property

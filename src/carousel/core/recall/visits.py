@@ -40,6 +40,8 @@ class Visit:
         self.more = False  # further reads may follow
         self.pending: dict[int, Copy] = {}  # ordered and not yet staged
         self.pending_bytes = 0
+        self.travelling: set[Copy] = set()  # of those, the ones that tape says are on their way
+        self.travelling_bytes = 0
         self.low_bytes = 0.0  # with less than this on order it is hungry
         self.read_files = self.read_bytes = 0
         self.last_file = -1
@@ -167,6 +169,8 @@ class Visits:
             library.obstacles.report(report.obstacles)
         for failure in report.failed:
             self._failed(library, failure)
+        for file in report.travelling:
+            self._travels(file)
         library.mounts += len(report.mounted)
         for number in report.mounted:
             self._mounted(number)
@@ -228,6 +232,9 @@ class Visits:
         del self.visit_of[copy]
         del visit.pending[copy.id]
         visit.pending_bytes -= copy.size
+        if copy in visit.travelling:
+            visit.travelling.remove(copy)
+            visit.travelling_bytes -= copy.size
         if visit.ended:
             if not visit.pending:
                 self._draining.pop(visit.id, None)
@@ -391,6 +398,16 @@ class Visits:
             visit.mounted = True
             if visit.more:
                 self.hungry[number] = visit
+
+    def _travels(self, file: int) -> None:
+        """The file's drive has one read less to do, however long the file now takes to arrive."""
+        copy = self._buffer.by_file.get(file)
+        if copy and (visit := self.visit_of.get(copy)) and copy not in visit.travelling:
+            self._buffer.note_travel()
+            visit.travelling.add(copy)
+            visit.travelling_bytes += copy.size
+            if visit.more:
+                self.hungry[visit.id] = visit
 
     def _failed(self, library: Library, failure: ReadFailure) -> None:
         visits = chain(self.open.values(), self._draining.values())

@@ -16,8 +16,8 @@ from carousel.protocol.tape import Read, Timing
 START_FRACTION = 1 / 4  # of a campaign's window, for its least orders; twice that of what is free
 RETRY_FRACTION = 1 / 32  # of the free room, for one try of a cartridge's failing files
 SHORT_MOUNTS = 3  # a short order keeps a drive reading for so long, and so through a failover
-TRANSITS = 4  # times what a drive reads while a file travels to its node: the least on order,
-TRANSIT_FRACTION = 2 / 3  # within this part of the campaign's window
+COVER_S = 20  # a drive keeps reads for so long, beside its files that travel to their nodes,
+TRANSIT_FRACTION = 2 / 3  # within this part of the room that orders have
 MAX_READS_AHEAD = 10_000  # of one visit: as many as CTA wants for a mount
 MAX_READS_ORDERED = 1_024  # in one step: a burst of orders, and then of arrivals, holds up commits
 
@@ -58,13 +58,24 @@ class Orders:
         if timing.mount_rule or timing.orders_whole_visits or (visit.mounted and not short):
             ahead_bytes = AHEAD_FRACTION * min(self._books.free_bytes, window_bytes) / scale.drives
             self._ahead_bytes = max(ahead_bytes, least_bytes)
-        # A file that the drive has read stays on order until it has reached its node.
-        transit_bytes = TRANSITS * self._buffer.pacing.arrival_s * timing.drive_bytes_per_s
-        transit_bytes = min(transit_bytes, TRANSIT_FRACTION * window_bytes / scale.drives)
+        transit_bytes = self._transit_bytes(visit, need, window_bytes, timing)
         low_bytes = max(self._ahead_bytes * 2 / 3, mount_rule.least_order_bytes(timing))
         self._start_bytes = max(self._start_bytes, transit_bytes)
         self._ahead_bytes = max(self._ahead_bytes, transit_bytes)
         visit.want_more(max(low_bytes, transit_bytes))
+
+    def _transit_bytes(
+        self, visit: Visit, need: Need, window_bytes: float, timing: Timing
+    ) -> float:
+        """Return the least order, given that a file stays on order until it has reached its node.
+
+        The window leaves out what the campaign's sweeps have ordered for others.
+        """
+        if not visit.travelling:
+            return 0
+        room_bytes = window_bytes + max(self._visits.pending_bytes - need.opened_bytes, 0)
+        wanted_bytes = visit.travelling_bytes + COVER_S * timing.drive_bytes_per_s
+        return min(wanted_bytes, TRANSIT_FRACTION * room_bytes / self._scale.drives)
 
     def _due_bytes(self, timing: Timing) -> float:
         return min(mount_rule.least_order_bytes(timing), self._scale.cap_bytes / self._scale.drives)
