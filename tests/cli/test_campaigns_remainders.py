@@ -32,6 +32,28 @@ def test_it_keeps_its_columns_and_no_old_shared_file_passes_for_a_new_one(tmp_pa
     assert (tree(tmp_path / "same"), tree(tmp_path / "new")) == ({"7": b"av1"}, {"7": b"av2"})
 
 
+def test_that_of_a_redo_has_the_columns_and_marks_of_its_root(tmp_path):
+    (raw := tmp_path / "raw").mkdir()
+    for name in ("a", "b", "c", "v1"):
+        (raw / name).write_text(name)
+    table = "task,file,first,dataset\nx,/raw/a,7,p\ny,/raw/b,8,q\ny,/raw/c,8,q\n"
+    (tmp_path / "all.csv").write_text(table)
+    (carousel := Shell(tmp_path)).init("--time-scale", 5_000, "--coordinators", 1)
+    command = ["{script}", f"test ! -e {tmp_path}/broken; cat {{inputs}} > {{output}}/{{first}}"]
+    inputs = {"tasks": "all.csv", "shared": ["/raw/v1"]}
+    with carousel.cluster():
+        carousel("inventory", "add", carousel.json("library", "ingest", "raw")["inventory"])
+        carousel("submit", carousel.campaign("reco", command, inputs, retries=0), "--wait")
+        (tmp_path / "broken").touch()
+        carousel("redo", "reco", "--name", "again", "--task", "y", "--yes")
+        for name in ("reco", "again"):
+            carousel("outputs", name, "--remainder", "left.csv")
+            assert (tmp_path / "left.csv").read_text().split() == [
+                "task,file,first,dataset,was_shared",
+                *("y,/raw/b,8,q,", "y,/raw/c,8,q,", "y,/raw/v1,8,q,yes"),
+            ]
+
+
 def test_its_marks_outlast_a_run_with_no_shared_and_a_shorter_shared_is_noticed(tmp_path):
     (raw := tmp_path / "raw").mkdir()
     for name in ("a", "b", "c", "v1", "v2"):

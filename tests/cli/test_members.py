@@ -97,6 +97,7 @@ def test_a_task_gets_only_its_members_through_a_redo_and_a_restart(carousel):
     carousel("redo", "some", "--name", "again", "--task", 5, "--yes")
     assert results(carousel, "some") == wanted | {"/calibration": b"shared"}
     assert len(list((carousel.folder / "some/5").iterdir())) == 2
+    assert results(carousel, "again").items() < (wanted | {"/calibration": b"shared"}).items()
     assert "read members" in carousel("outputs", "some", "--remainder", "x.csv", status=BAD_INPUT)
     step = carousel.campaign("raw", COPY, {"outputs_of": "some", "with_raw": True})
     assert "`with_raw` cannot" in carousel("submit", step, status=BAD_INPUT)

@@ -49,6 +49,7 @@ class Books:
     wanted: NDArray[np.bool_] | None = None  # the rows to write, whatever the part
     datasets: tuple[list[str], NDArray[np.int32]] | None = None  # the names, and each row's number
     folders: Folders | None = None
+    root_tasks: TaskBatch | None = None  # of a redo, if they have columns, which its own list lacks
     own_inputs: NDArray[np.int16] | None = None  # by key, if its tasks list shared files
 
     @classmethod
@@ -61,7 +62,7 @@ class Books:
         held = (rows := campaign.held())[campaign.state[rows] == TaskState.SUPERSEDED]
         flags[held[kept(campaign, held)]] &= ~np.uint16(TaskFlag.DROPPED | TaskFlag.DELETED)
         arity = campaign.root.facts.declared.arity or Arity()
-        own = campaign.root.longest.own
+        own = (root_tasks := campaign.root.longest).own
         if own is None and arity.followed:
             own = np.broadcast_to(np.int16(arity.most), campaign.root.listed)
         return cls(
@@ -82,6 +83,9 @@ class Books:
             ],
             Lineage.of(campaign.step) if campaign.step else None,
             folders=arity.folders,
+            root_tasks=root_tasks
+            if is_redo and (root_tasks.columns or root_tasks.datasets)
+            else None,
             own_inputs=own,
         )
 
@@ -179,6 +183,8 @@ def _pages(
     chosen, lineage = books.rows(part), books.lineage
     if lineage and part != "superseded":
         chosen = chosen & lineage.latest
+    root = books.root_tasks or tasks
+    origins = tasks.rows_in(root) if books.root_tasks else tasks.origins
     page_rows = PAGE_ROWS // (lineage.width if lineage else 1) + 1
     for start in range(0, max(len(chosen), 1), page_rows):
         rows = np.flatnonzero(chosen[start : start + page_rows]).astype(np.int32) + start
@@ -198,14 +204,15 @@ def _pages(
         if names and books.folders:
             folder = pl.col("task") + "/"
             described = described.with_columns(inputs=pl.concat_list(folder, "inputs"))
-        if names and not lineage and (cells := tasks.columns.get(members.FIELD)) is not None:
-            own, shared = pl.lit(names_in(cells.array(rows))), pl.col("inputs").list.slice(1)
+        keys = rows if lineage or origins is None else origins[rows]
+        if names and not lineage and (cells := root.columns.get(members.FIELD)) is not None:
+            own, shared = pl.lit(names_in(cells.array(keys))), pl.col("inputs").list.slice(1)
             described = described.with_columns(inputs=pl.concat_list(own, shared))
         page = _with_outputs(described, found.collect()).to_arrow()
         if part == "remainder" and not books.folders:
-            page = _with_its_columns(page, books, tasks, rows)
-        if part == "remainder" and tasks.datasets:
-            page = page.append_column(DATASET, tasks.datasets.array(rows))
+            page = _with_its_columns(page, books, root, keys)
+        if part == "remainder" and root.datasets:
+            page = page.append_column(DATASET, root.datasets.array(keys))
         elif books.datasets:
             all_names, numbers = books.datasets
             page = page.append_column(DATASET, pa.array(all_names, pa.string()).take(numbers[rows]))
@@ -213,14 +220,13 @@ def _pages(
 
 
 def _with_its_columns(
-    page: pa.Table, books: Books, tasks: TaskBatch, rows: NDArray[np.int32]
+    page: pa.Table, books: Books, root: TaskBatch, keys: NDArray[np.int32]
 ) -> pa.Table:
     """Add to a remainder what the campaign's own command needs of a task table."""
-    for name, cells in tasks.columns.items():
+    for name, cells in root.columns.items():
         if name != DATASET:
-            page = page.append_column(FIELD + name, cells.array(rows))
+            page = page.append_column(FIELD + name, cells.array(keys))
     if books.own_inputs is not None:
-        keys = rows if tasks.origins is None else tasks.origins[rows]
         page = page.append_column(OWN, pa.array(books.own_inputs[keys]))
     return page
 
