@@ -7,6 +7,7 @@ from itertools import count
 import pytest
 
 from carousel.core.recall.steering import batches
+from carousel.core.recall.steering.needs import OPEN, WAITING
 from carousel.core.recall.steering.reading import Reading
 from carousel.core.recall.steering.room import Room
 from carousel.protocol.storage import Copy, Staged
@@ -21,7 +22,33 @@ SHARERS = {
 }
 
 
-def play(monkeypatch, sharer, least_files):
+def calibrated(files, every):
+    """Each task also reads one file that all share, and one that so many files do."""
+    return [list(dict.fromkeys([it, FILES - 1, (it // every * 263 + 7) % FILES])) for it in files]
+
+
+CALIBRATED_SHARERS = {
+    "alike": (calibrated((file for file in range(FILES) if file // 50 % 3), 200), {}),
+    "otherwise": (calibrated(range(100, FILES), 330), {}),
+    "single": SHARERS["healthy"],
+    "stalled": (calibrated(range(200, FILES), 200), {"pools": ["other"]}),
+    "pairs": SHARERS["linked"],
+    "urgent": (calibrated(range(500, 700), 200), {"priority": 1}),
+}
+
+
+def check_the_books(site):
+    """Each pin counts the unopened readers of a booked file, and open tasks have all booked."""
+    books = site.engine.scheduler.steering.books
+    for need in books.linked:
+        inputs, marks = need.queue.campaign.inputs, need.marks.tolist()
+        waiting = Counter(f for t, mark in enumerate(marks) if mark == WAITING for f in inputs(t))
+        assert need.pins == {file: n for file, n in waiting.items() if books.is_booked(file)}
+        assert need.open_tasks == marks.count(OPEN)
+        assert not any(books.unbooked(inputs(t)) for t, mark in enumerate(marks) if mark == OPEN)
+
+
+def play(monkeypatch, sharer, least_files, tasks=None):
     """Return the files in the order read, the end, and how often the rules for room were asked."""
     asked, refusal = Counter(), Room.refusal
     with monkeypatch.context() as patch:
@@ -29,9 +56,11 @@ def play(monkeypatch, sharer, least_files):
         patch.setattr(Room, "refusal", lambda *all: asked.update([0]) or refusal(*all))
         site = Site(tidy(FILES, PER_CARTRIDGE), (500, 500), pools={"grid": (1, 9), "other": (1, 9)})
         site.set_pool("other", up=False)
-        site.submit("reco", each(range(FILES)))
-        site.submit(sharer, SHARERS[sharer][0], **SHARERS[sharer][1])
-        site.wait(6_000)
+        site.submit("reco", tasks or each(range(FILES)))
+        site.submit("sharer", sharer[0], **sharer[1])
+        for _ in range(12):
+            site.wait(500)
+            check_the_books(site)
         site.set_pool("other", up=True)
         site.finish()
     return site.read_order, site.ends, asked.total()
@@ -39,10 +68,19 @@ def play(monkeypatch, sharer, least_files):
 
 @pytest.mark.parametrize("sharer", SHARERS)
 def test_batches_change_no_read_and_ask_for_room_less_often(monkeypatch, sharer):
-    *one_by_one, asked_for_each = play(monkeypatch, sharer, math.inf)
-    *batched, asked = play(monkeypatch, sharer, batches.LEAST_FILES)
+    *one_by_one, asked_for_each = play(monkeypatch, SHARERS[sharer], math.inf)
+    *batched, asked = play(monkeypatch, SHARERS[sharer], batches.LEAST_FILES)
     assert batched == one_by_one
     assert asked < asked_for_each - FILES / 2
+
+
+@pytest.mark.parametrize("sharer", CALIBRATED_SHARERS)
+def test_tasks_with_shared_inputs_are_opened_in_batches_too(monkeypatch, sharer):
+    tasks, sharer = calibrated(range(FILES), 200), CALIBRATED_SHARERS[sharer]
+    *one_by_one, asked_for_each = play(monkeypatch, sharer, math.inf, tasks)
+    *batched, asked = play(monkeypatch, sharer, batches.LEAST_FILES, tasks)
+    assert batched == one_by_one
+    assert asked < asked_for_each - FILES / 4
 
 
 def test_a_sweep_passes_files_that_have_turned_up_while_a_debt_is_open():

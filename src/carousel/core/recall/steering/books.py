@@ -4,11 +4,12 @@ A task with one input is open while its file is in the buffer, so only linked ca
 Nothing here is durable, or enters the proof: `recount` finds marks and pins from the buffer.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 from itertools import groupby
 
 import numpy as np
+from numpy.typing import NDArray
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.buffer.store import NO_FILES, Copy
@@ -28,7 +29,7 @@ from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 
 HUB_READERS, HUB = 16, 1 / 16  # a hub has so many unopened readers, with so much of the cap
 MANY_READERS = 2**10  # a file with more is never gone through together with its readers' inputs
-FEW_READERS, MAX_OWNERS = 16, 48  # in a batch: one campaign's readers of a file; campaigns
+MAX_OWNERS = 48  # campaigns that read the files of one batch
 MAX_OWED_AGAIN = 2**14  # lost inputs of open tasks. If more are lost at once, their tasks close
 
 
@@ -95,6 +96,13 @@ class Books:
         """Return a task's part of its inputs, which it may share with the campaign's others."""
         size = self._files.size.data.__getitem__
         return float(sum(map(size, files))) * need.queue.distinct + 1
+
+    def weights(self, need: Need, tasks: Ints) -> NDArray[np.float64]:
+        """Return the `weight` of each."""
+        batch = need.queue.campaign.tasks
+        counts = batch.offsets[tasks + 1] - batch.offsets[tasks]
+        sizes = np.add.reduceat(self._files.size[batch.inputs_of(tasks)], counts.cumsum() - counts)
+        return np.asarray(sizes * need.queue.distinct + 1.0)
 
     def measure(self) -> None:
         """Add up the pins and the loans again, since files may have other sizes now."""
@@ -180,29 +188,6 @@ class Books:
         readers = self._queues.readers
         return int(readers.costs(distinct(files)).sum()) if readers else 0
 
-    def single_owners(self, files: Ints) -> tuple[Ints, dict[int, list[Need]]]:
-        """Return a number for each file's set of claimants, and the sets by their numbers.
-
-        The numbers end before the first file that a linked campaign or a crowd reads.
-        """
-        if readers := self._queues.readers:
-            files = files[: np.r_[readers.costs(files) >= FEW_READERS * MAX_OWNERS, True].argmax()]
-        order, count = files.argsort(), len(files)
-        sets, needs, ascending = np.zeros(count, np.int64), list[Need](), files[order]
-        for campaign, its, tasks in readers.of(ascending, FEW_READERS) if readers else ():
-            if not (need := self.needs.get(campaign)):
-                continue
-            places = order[ascending.searchsorted(its)]
-            if need.linked or len(needs) == MAX_OWNERS:
-                count = min(count, int(places.min()))
-                continue
-            if len(places) >= FEW_READERS and (crowded := np.bincount(places) >= FEW_READERS).any():
-                count = min(count, int(crowded.argmax()))
-            sets[places[need.queue.campaign.state[tasks] <= LAST_CLAIMING]] |= 1 << len(needs)
-            needs.append(need)
-        numbers = set(sets[:count].tolist())
-        return sets[:count], {n: [it for b, it in enumerate(needs) if n >> b & 1] for n in numbers}
-
     # Stops.
 
     def waiting_at(self, need: Need, cartridge: int) -> tuple[Ints, Ints] | None:
@@ -271,6 +256,28 @@ class Books:
             if other.mark_at[its_task] == WAITING:
                 self.open(other, its_task, sponsor)
         self._open_the_booked(new, sponsor)
+
+    def open_ordered(self, need: Need, tasks: Ints, sponsor: Need) -> None:
+        """Do as `open` for tasks that each lacked one file, which has just been ordered."""
+        batch = need.queue.campaign.tasks
+        inputs, counts = batch.inputs_of(tasks), batch.offsets[tasks + 1] - batch.offsets[tasks]
+        starts, weights = counts.cumsum() - counts, self.weights(need, tasks)
+        need.marks[tasks] = OPEN
+        need.open_tasks += len(tasks)
+        need.unready_bytes += (total_bytes := float(weights.sum()))
+        self.unready_bytes += total_bytes
+        for file, count in Counter(filter(need.pins.__contains__, inputs.tolist())).items():
+            self._unpin(need, [file], count)
+            if not (sponsor.is_request or need.is_request):
+                self.end_loan(file)
+        if (are_owed := ~self._buffer.counted[inputs]).any():
+            gains = (weights / (np.add.reduceat(are_owed, starts) + 1)).repeat(counts)[are_owed]
+            debts, first, its = np.unique(inputs[are_owed], return_index=True, return_inverse=True)
+            readers = tasks.repeat(counts)[are_owed][first].tolist()
+            gains = np.bincount(its, gains).tolist()
+            for file, gain, task in zip(debts.tolist(), gains, readers, strict=True):
+                self._owe_all([file], list(dict.fromkeys((need, sponsor))), gain)
+                self._note_fronts(need, task, [file])
 
     def pin(self, file: int, sponsor: Need, gain: float) -> None:
         """Book a file for tasks that are not open."""

@@ -71,7 +71,7 @@ class Steering(Guarded):
         )
         self._orders = Orders(context, (buffer, queues, visits, media), books, self, scale)
         rules = books, room, turns, reading, routes
-        batches = Batches(context, media, (books, room, reading, self._orders))
+        batches = Batches(context, (buffer, queues, media), (books, room, reading, self._orders))
         self.visitors = Drives(context, (visits, media, self, self._orders, batches), rules, scale)
         self.roster = Roster(
             context, (queues, media), (books, room, turns, routes, shares, balance)
