@@ -5,9 +5,12 @@ from unittest.mock import AsyncMock, MagicMock
 import numpy as np
 import pytest
 
-from carousel.coordinator import checkpoints, lookups
+from carousel.coordinator import batches, checkpoints, ledger, lookups
 from carousel.coordinator.ledger import Ledger, Pages
-from carousel.coordinator.offload import THREAD_LIMIT_ROWS
+from carousel.coordinator.offload import THREAD_LIMIT_ROWS, Offload
+from carousel.core.catalog import records as r
+from carousel.core.interface import Lookup
+from carousel.protocol.worker import OutputFile, Result
 
 
 @pytest.mark.parametrize(
@@ -37,3 +40,27 @@ async def test_a_long_tail_that_is_searched_again_and_again_is_sealed(
         await lookups.commits(replica, AsyncMock(), MagicMock(tasks=np.array([5])))
         writer.offer(1)
     assert snapshot.call_count == is_sealed
+
+
+def batch_of(tasks):
+    files = [OutputFile("out", 1)]
+    results = [Result(100 + task, 0, task, 1, 1.0, 1, bytes(32), files, []) for task in tasks]
+    return batches.encode(batches.Batch([r.Committed(0.0, results, ["host"] * len(results))]))
+
+
+@pytest.mark.parametrize(
+    ("tasks", "found", "reads_the_tail"),
+    [([0, 4, 8], [0, 4, 8], False), ([0, 3, 8], [0, 3, 8], True), ([2, 11], [2], True)],
+)
+async def test_the_tail_is_decoded_only_if_the_segments_lack_some_of_the_answer(
+    monkeypatch, tmp_path, tasks, found, reads_the_tail
+):
+    paths, decoded, decode = (tmp_path / "commits", tmp_path / "failures"), [], batches.decode
+    ledger.write_segment(Pages([], [(1, batch_of(range(0, 10, 2)))], 5), *paths)
+    monkeypatch.setattr(ledger.checked, "check_many", lambda *_, often: None)
+    monkeypatch.setattr(batches, "decode", lambda data: decoded.append(data) or decode(data))
+    replica = MagicMock()
+    replica.ledger.pages.return_value = Pages([paths], [(2, batch_of(range(1, 10, 2)))], 10)
+    commits = await lookups.commits(replica, Offload(), Lookup(0, np.array(tasks), print, 50))
+    assert sorted((it.task, it.attempt) for it in commits) == [(it, 100 + it) for it in found]
+    assert bool(decoded) == reads_the_tail

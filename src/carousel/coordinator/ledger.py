@@ -79,6 +79,7 @@ class Pages:
     tail: Tail
     rows: int
     only: frozenset[int] | None = None  # other campaigns' rows may be missing
+    tasks: frozenset[int] | None = None  # likewise other tasks' commits
 
     def rows_among(self, span: int) -> int:
         """Return what `rows` comes to for a search among so many consecutive tasks. It skips the
@@ -90,7 +91,9 @@ class Pages:
     def commits(self) -> pl.LazyFrame:
         """The columns of COMMITS, and `files`: a list of name, size and sha256."""
         sealed = self._scan([path for path, _ in self.segments])
-        return pl.concat([*sealed, _commits(self.tail, self.only).lazy()], how="diagonal")
+        return pl.concat(
+            [*sealed, _commits(self.tail, self.only, self.tasks).lazy()], how="diagonal"
+        )
 
     def failures(self) -> pl.LazyFrame:
         sealed = self._scan([path for _, path in self.segments])
@@ -195,13 +198,15 @@ def _frame(rows: list[tuple[object, ...]], schema: pl.Schema) -> pl.DataFrame:
     return pl.DataFrame(list(zip(*rows, strict=True)) or None, schema, orient="col")
 
 
-def _commits(tail: Tail, only: frozenset[int] | None) -> pl.DataFrame:
+def _commits(tail: Tail, only: frozenset[int] | None, tasks: frozenset[int] | None) -> pl.DataFrame:
     rows: list[tuple[object, ...]] = []
     files: list[tuple[object, ...]] = []
     for sequence, record in _records(tail):
         if isinstance(record, r.Committed):
             for x, host in zip(record.results, record.hosts, strict=True):
                 if only is not None and x.campaign not in only:
+                    continue
+                if tasks is not None and x.task not in tasks:
                     continue
                 files += [(len(rows), f.name, f.size, f.sha256 or x.sha256) for f in x.files]
                 common = (x.campaign, x.task, x.attempt, x.revision, x.seconds, host)

@@ -1,5 +1,7 @@
 """Reads from the ledger what the core needs to know of commits: their files."""
 
+from dataclasses import replace
+
 import numpy as np
 import polars as pl
 
@@ -13,16 +15,32 @@ from carousel.protocol.worker import OutputFile, Tree
 
 
 async def commits(replica: Replica, offload: Offload, wanted: Lookup) -> list[Commit] | str:
-    """The commits must be durable: the ledger has no others."""
+    """The commits must be durable: the ledger has no others.
+
+    A task commits once, so the tail need not be decoded if the segments have all the answer.
+    """
     pages = replica.ledger.pages([replica.catalog.campaigns[wanted.campaign]])
     try:
-        work = pages, wanted.campaign, wanted.tasks, wanted.most_files
+        question = wanted.campaign, wanted.tasks, wanted.most_files
         span = int(np.ptp(wanted.tasks)) if len(wanted.tasks) else 0
+        rows = (sealed := replace(pages, tail=[])).rows_among(span)
+        if len(wanted.tasks) and pages.segments and pages.tail and rows <= THREAD_LIMIT_ROWS:
+            found = await offload.run(rows, _read_if_whole, sealed, *question)
+            if found is not None:
+                return found
         if pages.rows_among(0) > THREAD_LIMIT_ROWS:  # for its tail alone
             replica.ledger.long_searches[pages.tail[-1][0]] += 1
-        return await offload.run(pages.rows_among(span), read, *work)
+        pages = replace(pages, tasks=frozenset(wanted.tasks.tolist()))
+        return await offload.run(pages.rows_among(span), read, pages, *question)
     except (Unavailable, OSError) as error:
         return f"the leader cannot read its ledger: {error}"
+
+
+def _read_if_whole(
+    pages: Pages, campaign: int, tasks: Tasks, most_files: int | None
+) -> list[Commit] | None:
+    found = _rows(pages.commits(), campaign, tasks).select(pl.col("task_id").n_unique()).collect()
+    return read(pages, campaign, tasks, most_files) if found.item() == len(tasks) else None
 
 
 def read(pages: Pages, campaign: int, tasks: Tasks, most_files: int | None = None) -> list[Commit]:
