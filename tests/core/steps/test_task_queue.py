@@ -6,6 +6,7 @@ import pytest
 
 from carousel.core.catalog import records as r
 from carousel.core.catalog.bulk import FileBatch
+from carousel.core.catalog.texts import Texts
 from carousel.core.steps import listings, task_builder, task_queue
 from tests.support.changing_sites import Growing
 from tests.support.productions import Works
@@ -49,6 +50,29 @@ def test_a_task_runs_though_its_outputs_have_more_files_than_are_remembered(monk
     site.step("stack", "split", {"files": ["ccd7"], "files_per_task": 20})
     site.settle()
     assert list(map(len, site.given("stack"))) == [20, 20]
+
+
+def test_a_late_step_looks_ahead_in_the_ledger(monkeypatch):
+    monkeypatch.setattr(task_builder, "BATCH_OUTPUTS", 10)
+    site = Works(100)
+    site.head("reco")
+    site.settle()
+    site.looked_up.clear()
+    site.step("merge", "reco", {"files_per_task": 5})
+    site.settle()
+    assert site.looked_up == [100]
+    assert list(site.read_by("merge").values()) == [1] * 100
+
+
+def test_the_names_of_a_steps_inputs_are_found_together(monkeypatch):
+    site, calls, take = Works(100), [], Texts.take
+    site.head("reco")
+    site.settle()
+    monkeypatch.setattr(Texts, "take", lambda *all: calls.append(0) or take(*all))
+    site.step("merge", "reco", {"files_per_task": 5})
+    site.settle()
+    assert sorted(site.read_by("merge")) == sorted(f"reco/t{task}/out" for task in range(100))
+    assert len(calls) < 10
 
 
 def behind(monkeypatch):

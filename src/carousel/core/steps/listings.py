@@ -50,10 +50,16 @@ class Listings:
         self.known, self._files = needed | dict(latest[len(latest) - most :]), int(files[most])
 
     def at_hand(
-        self, keys: Ints, counts: Ints, then: Callable[[], None]
+        self,
+        keys: Ints,
+        counts: Ints,
+        then: Callable[[], None],
+        later: Callable[[], Ints] | None = None,
     ) -> NDArray[np.bool_] | None:
         """Of these runs of so many keys, some whose outputs are all known: a batch, and at least
         one. With None, the ledger is being asked for more, and `then` is called once it answers.
+
+        A look costs the same for many outputs as for few, so it takes those wanted `later` too.
         """
         if not len(keys):
             return np.zeros(0, np.bool_)
@@ -66,6 +72,9 @@ class Listings:
             if enough:
                 self._needed = keys[: counts[0]].tolist()
                 lacking = np.intersect1d(lacking, self._needed)
+            elif later:  # only higher keys, since a full answer leaves out the highest
+                further = np.array([it for it in later().tolist() if it not in known], np.int32)
+                lacking = np.r_[lacking, further[further > lacking[-1]]]
             self.look_up(lacking.astype(np.int32), then)
             return None
         weights = np.add.reduceat(weights, np.cumsum(counts) - counts) * whole

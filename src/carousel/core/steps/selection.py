@@ -1,7 +1,9 @@
 """Which files of an output a step reads, and how many of them one task takes."""
 
 from itertools import accumulate
-from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import replace
 
 from carousel.core.interface import Commit
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK, Reading
@@ -9,7 +11,7 @@ from carousel.protocol.patterns import matcher
 from carousel.protocol.worker import OutputFile, log_name
 
 
-class Chosen(NamedTuple):
+class Chosen(msgspec.Struct, gc=False):
     file: OutputFile
     offset: int  # within its output
     executable: bool = False
@@ -41,11 +43,12 @@ class Selection:
     def of(self, commit: Commit) -> list[Chosen]:
         """Choose its files. The first brings the empty folders that the patterns match."""
         chosen, tree = self._files_of(commit), commit.tree
-        if executables := set(tree.executables):
-            chosen = [one._replace(executable=one.file.name in executables) for one in chosen]
+        if tree.executables:
+            executables = set(tree.executables)
+            chosen = [replace(one, executable=one.file.name in executables) for one in chosen]
         if chosen and tree.empty_folders:
             folders = "\0".join(filter(self._matches, tree.empty_folders))
-            chosen[0] = chosen[0]._replace(empty_folders=folders)
+            chosen[0] = replace(chosen[0], empty_folders=folders)
         return chosen
 
     def _files_of(self, commit: Commit) -> list[Chosen]:

@@ -16,6 +16,7 @@ A group that an earlier release split is joined likewise, when its step next com
 import math
 from array import array
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 from itertools import compress
@@ -36,7 +37,7 @@ from carousel.core.catalog.trials import without_output
 from carousel.core.context import Context
 from carousel.core.plan.demand import distinct
 from carousel.core.steps import cascade
-from carousel.core.steps.listings import BATCH_OUTPUTS, Listings
+from carousel.core.steps.listings import BATCH_FILES, BATCH_OUTPUTS, Listings
 from carousel.core.steps.matches import Matches
 from carousel.core.steps.selection import Selection, size_of
 
@@ -299,7 +300,7 @@ class StepTaskBuilder:
         if len(keys) < BATCH_OUTPUTS:  # or a steady stream of commits would starve the search
             found = self._search()
             keys = np.r_[found[~np.isin(found, keys)], keys] if len(found) else keys
-        now = self._listings.at_hand(keys, np.ones(len(keys), np.int32), self._read)
+        now = self._listings.at_hand(keys, np.ones(len(keys), np.int32), self._read, self._ahead)
         if now is None:
             self._reading, self._arrived = True, keys.tolist()
         elif len(keys):
@@ -324,6 +325,12 @@ class StepTaskBuilder:
         end = int(keys[BATCH_OUTPUTS]) if len(keys) > BATCH_OUTPUTS else end
         self._cursor = end if end < self._versions.count else None
         return keys[:BATCH_OUTPUTS]
+
+    def _ahead(self) -> Ints:
+        """Return the outputs that the search will find next, enough to fill a look."""
+        first = self._versions.count if self._cursor is None else self._cursor
+        end = min(first + SCAN_KEYS, self._versions.count)
+        return self._new(np.arange(first, end, dtype=np.int32))[:BATCH_FILES]
 
     def _gather(self, keys: Ints) -> None:
         selection, known, seen = (
@@ -531,12 +538,25 @@ class StepTaskBuilder:
         builder: StepTaskBuilder | None = self
         while builder:
             builder._unsorted, builder = {}, builder._above
+        waiting = self._still_waiting(dirty)
         return [
             span
             for span in dirty
             if span in self._groups and (last or self._parent_has_all(span))
-            if self._has_reached(span, GATHERED)
+            if span not in waiting and self._has_reached(span, GATHERED)
         ]
+
+    def _still_waiting(self, spans: Iterable[Span]) -> set[Span]:
+        """Return those for which the output that they lacked at the last look is still due."""
+        index, places = self._sorted, dict[Span, int]()
+        if not index or self._versions.count - len(index.keys) > MAX_UNSORTED_KEYS:
+            return set()
+        for span in spans:
+            at = self._awaited.get((span, GATHERED), len(index.keys))
+            if at < len(index.keys) and index.labels.item(at) < span.stop:
+                places[span] = at
+        due = self._due(index.keys[list(places.values())], GATHERED) if places else ()
+        return set(compress(places, due))
 
     def _parent_has_all(self, span: Span) -> bool:
         """Say whether the parent will get no further task with these labels."""

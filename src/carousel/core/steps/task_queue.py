@@ -7,7 +7,7 @@ Any other is dissolved, and its outputs form tasks as they would in a first run.
 """
 
 from collections import deque
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
@@ -34,9 +34,9 @@ SCAN_ROWS = 1 << 17
 OUT_OF_REACH_S = 2.0  # until a task is tried again whose input has no holder within reach
 
 
-class _Source(NamedTuple):
-    commit: Commit
-    chosen: Chosen
+_DROPPED = int(TaskFlag.DROPPED)
+
+_Source = tuple[Commit, Chosen, str]  # and the name of the task that made it
 
 
 class StepTaskQueue:
@@ -127,9 +127,9 @@ class StepTaskQueue:
             context.wake(context.now)
             return None
         room = MAX_EMPTY_FOLDERS_CHARACTERS
-        for commit, chosen in self._sources[row]:
-            member = context.catalog.campaigns[commit.campaign]
-            path = f"{member.root.name}/{member.tasks.names[commit.task]}/{chosen.file.name}"
+        parent = self._step.parent.name
+        for commit, chosen, maker in self._sources[row]:
+            path = f"{parent}/{maker}/{chosen.file.name}"
             inputs.append(one := self._input(row, commit, chosen, path))
             if (room := room - len(chosen.empty_folders)) < 0 and one and one.part:
                 one.part.empty_folders = None
@@ -149,17 +149,18 @@ class StepTaskQueue:
     def _input(self, row: int, commit: Commit, chosen: Chosen, path: str) -> Input | None:
         """None if no holder is within reach."""
         member, task = self._context.catalog.campaigns[commit.campaign], commit.task
-        holders = member.holder_at[2 * task : 2 * task + 2]
-        nodes = [self._context.nodes[n] for n in holders if n != NO_NODE]
-        names = [node.facts.name for node in nodes if node.up]
-        if not names or member.flags.data[task] & TaskFlag.DROPPED:
+        nodes, names = self._context.nodes, []
+        for number in member.holder_at[2 * task : 2 * task + 2]:
+            if number != NO_NODE and (node := nodes[number]).up:
+                names.append(node.facts.name)
+        if not names or member.flags.item(task) & _DROPPED:
             return None
         if (task + row) % 2:
             names.reverse()
-        file, offset, executable, empty_folders = chosen
-        where = member.id, task, commit.attempt, offset, file.sha256, names, commit.sha256
+        file, offset = chosen.file, chosen.offset
+        where = commit.campaign, task, commit.attempt, offset, file.sha256, names, commit.sha256
         if self._campaign.facts.declared.shares_once:
-            part = OutputPart(*where, file.name.count("/"), executable, empty_folders)
+            part = OutputPart(*where, file.name.count("/"), chosen.executable, chosen.empty_folders)
         else:  # an earlier release accepted it, and gave it only files
             part = OutputPart(*where)
         return Input(NO_NODE, NO_NODE, names[0], file.size, path=path, part=part)
@@ -252,7 +253,7 @@ class StepTaskQueue:
         context, step = self._context, self._step
         rows = rows[self._campaign.state[rows] == TaskState.OPEN]
         read = (self._sources.get(row, ()) for row in rows.tolist())
-        sizes = np.array([sum([one.file.size for _, one in its]) for its in read], "<i8")
+        sizes = np.array([sum([one.file.size for _, one, _ in its]) for its in read], "<i8")
         more = sizes - step.size.values[step.key.values[rows]]
         if (changed := more != 0).any():
             columns = r.pack(rows[changed]), sizes[changed].tobytes()
@@ -268,6 +269,7 @@ class StepTaskQueue:
         places = keys - step.first_readers(sources[starts])
         columns = rows, starts, counts, step.pieces.values[keys], places
         read, splits, most = sources.tolist(), {}, selection.most_files
+        makers = self._names_of(sources)
         for row, start, count, pieces, place in zip(*(c.tolist() for c in columns), strict=True):
             if pieces > 1:
                 commit = known[key := read[start]]
@@ -275,11 +277,14 @@ class StepTaskQueue:
                     parts = selection.split(selection.of(commit), pieces)
                     splits[key] = parts, all(0 < len(part) <= most for part in parts)
                 parts, suits = splits[key]
-                its = [_Source(commit, one) for one in parts[place]]
+                its = [(commit, one, makers[start]) for one in parts[place]]
             else:
-                chosen = [(known[k], selection.of(known[k])) for k in read[start : start + count]]
-                its = [_Source(commit, one) for commit, files in chosen for one in files]
-                suits = len(its) <= most and all(files for _, files in chosen)
+                its, suits = [], True
+                for at in range(start, start + count):
+                    suits &= bool(files := selection.of(commit := known[read[at]]))
+                    for one in files:
+                        its.append((commit, one, makers[at]))
+                suits &= len(its) <= most
             if its:
                 self._sources[row] = its
                 self._files += len(its)
@@ -288,6 +293,13 @@ class StepTaskQueue:
         for key in read:
             known.pop(key, None)
         return misfits
+
+    def _names_of(self, keys: Ints) -> list[str]:
+        """Name the parent's tasks that made these outputs. One name alone costs as much as 50."""
+        names = np.empty(len(keys), object)
+        for member, at, rows in self._step.parent.versions.locate(keys) if len(keys) else ():
+            names[at] = member.tasks.names.take(rows)
+        return list(names)
 
     def _read(self) -> None:
         self._reading = False
