@@ -153,6 +153,7 @@ class Guard:
         firsts = np.arange(0, len(fallback.task), self._width)
         self._stretch_spare = np.minimum.reduceat(fallback.spare_bytes, firsts)
         self._stretch_due = np.add.reduceat(self._bytes_due, firsts)
+        self._due_at, self._stretch_at = self._bytes_due.data, self._stretch_due.data
         self._headroom = self._stretch_spare  # for a file that is due in each, from the head's on
         self._promised_bytes = 0  # beyond those for which the order was proven
         self._sure_bytes, self._measured = 0, False  # at most the least headroom; and exactly so
@@ -269,8 +270,8 @@ class Guard:
         return None
 
     def _add(self, due: int, size: int) -> None:
-        self._bytes_due[due] += size
-        self._stretch_due[due // self._width] += size
+        self._due_at[due] += size
+        self._stretch_at[due // self._width] += size
         self._early_bytes, self._measured = self._early_bytes + size, False
 
     def _add_all(self, dues: Ints, sizes: Ints) -> None:

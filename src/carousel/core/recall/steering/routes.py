@@ -158,6 +158,7 @@ class Routes:
         rows = [ahead, len(order) // 2, -1]
         if need.refusal and self._room.is_passable(need.refusal):  # any task may be free of that
             rows += [int(len(order) * (need.nap_s * (n + math.pi) % 1)) for n in range(TRIES)]
+            self._books.look_up(list(dict.fromkeys(files[order[rows]].tolist())))
         for row in order[rows].tolist():
             found = self._try_open(turn, files.item(row), tasks.item(row))
             if not found and cartridge in need.owed:
