@@ -105,7 +105,7 @@ class Run:
         replica = SimpleNamespace(catalog=Catalog(), sequence=0)
         self.leader = leader.Leader(site, replica, SimpleNamespace(epoch=1), None, 0)
         self.leader._log_idle = False  # so that it judges results as they come
-        self.tape = players.Tape(site, self.load(args, folder))
+        self.tape = players.Tape(site, self.load(args, folder), players.LEAST_LINGER_S)
         weights = np.random.default_rng(1).lognormal(0, 1, args.connections)
         slots = np.maximum(1, np.round(weights / weights.sum() * args.slots)).astype(int)
         self.team = players.Workers(site, 0, slots.tolist(), args.slots / args.rate, 1)

@@ -33,6 +33,9 @@ SPEED_UP = 20_000  # of Helix's drives, so that tape never sets the pace
 TIMING = t.Timing(
     291_666_667 * SPEED_UP, 90 / SPEED_UP, 20 / SPEED_UP, 3 / SPEED_UP, 70e9 * SPEED_UP
 )
+# A real drive waits minutes for the reads that it was promised. Sped up, it would leave before a
+# busy leader had heard of the mount, and so each visit would read only its first, short order.
+LEAST_LINGER_S = 2.0
 ROOM_BYTES = 2**60
 
 
@@ -129,7 +132,7 @@ def _found(site: Site) -> listing.Rows:
 
 
 class Tape:
-    def __init__(self, site: Site, positions: np.ndarray) -> None:
+    def __init__(self, site: Site, positions: np.ndarray, least_linger_s: float = 0) -> None:
         names, found = [node.name for node in site.cluster.storage], _found(site)
         self.nodes = {
             name: Node(site, name, found[n :: len(names)].copy()) for n, name in enumerate(names)
@@ -140,7 +143,7 @@ class Tape:
         for node in self.nodes.values():
             node.switch()
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, self.nodes[names[-1]].switch)
-        self.position = positions.data
+        self.position, self.least_linger_s = positions.data, least_linger_s
 
     def hello(self) -> t.TapeHello:
         self.tick()
@@ -148,6 +151,7 @@ class Tape:
 
     def receive(self, message: object) -> None:
         if isinstance(message, t.Recall):
+            message.linger_s = max(message.linger_s, self.least_linger_s)
             positions = [self.position[read.file] for read in message.reads]
             self.drives.recall(time.monotonic(), message, positions)
         elif isinstance(message, t.TakeBack):
@@ -284,7 +288,7 @@ async def main(args: argparse.Namespace) -> None:
                 await stack.enter_async_context(http.serve(app, site, site.storage(name)))
             await asyncio.Future()
     elif args.role == "tape":
-        await play(Tape(site, np.load(args.cluster / "positions.npy")))
+        await play(Tape(site, np.load(args.cluster / "positions.npy"), LEAST_LINGER_S))
     else:
         team = Workers(site, args.first, args.slots, args.task_s, args.seed)
         try:
