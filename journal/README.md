@@ -291,6 +291,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [redo-through-deaths](redo-through-deaths.md) | A redo, through a death at each write |
 | [going-back-for-missed-files](going-back-for-missed-files.md) | A sweep goes back for the files that a lost node missed |
 | [lanes](lanes.md) | One last rule for room, with a proof: each campaign that can run keeps room for one task |
+| [lanes-without-idle-room](lanes-without-idle-room.md) | Why the lanes slowed healthy work, the cure, and where the drives' time goes in bad weeks |
 | [room-beside-the-sick](room-beside-the-sick.md) | Mending the room rules where the old tests had been weakened |
 | [blame-from-evidence](blame-from-evidence.md) | Blame from evidence |
 | [tables-with-the-steering](tables-with-the-steering.md) | The manual's tables, with the steering |

@@ -1,5 +1,7 @@
 # Lanes: one last rule for room
 
+[A later entry](lanes-without-idle-room.md) wins back most of the costs below, and mends five of the seven open seeds.
+
 ## The problem
 
 Model testers stopped a healthy production for good in six ways at 81d249f5, each in plain use. Each budget judged one campaign or one party, by a guess of who is sick, and nothing bounded their sum.

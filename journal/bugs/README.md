@@ -1315,6 +1315,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [remainder-keeps-the-old-calibration](remainder-keeps-the-old-calibration.md) | A remainder kept the old calibration beside a new `shared`, and lost its table's columns |
 | [remainder-of-a-redo-loses-its-columns](remainder-of-a-redo-loses-its-columns.md) | The remainder of a redo lost its task table's columns |
 | [lanes-slow-healthy-campaigns](lanes-slow-healthy-campaigns.md) | The lanes slow healthy campaigns (open) |
+| [lanes-slow-healthy-campaigns](lanes-slow-healthy-campaigns.md) | The lanes slow healthy campaigns |
 | [idle-simulation-wakes-for-mirrors](idle-simulation-wakes-for-mirrors.md) | An idle simulation woke for mirrors without end |
 | [watchdog-blames-a-crowd](watchdog-blames-a-crowd.md) | The watchdog took a crowd for one long turn |
 | [cancel-after-result-spoils-a-reduction](cancel-after-result-spoils-a-reduction.md) | `cancel()` spoiled the result of a finished reduction |

@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 COMPARE = Path(__file__).parents[2] / "bench" / "compare.py"
-SLOWED_BY_LANES = {1167, 1044}  # a known issue: journal/bugs/lanes-slow-healthy-campaigns.md
 
 
 @pytest.mark.timeout(900)
@@ -22,11 +21,10 @@ SLOWED_BY_LANES = {1167, 1044}  # a known issue: journal/bugs/lanes-slow-healthy
         pytest.param(1111, 1.45, id="a full pool runs its long tasks first"),
     ],
 )
-def test_a_site_ends_near_its_bound(request, tmp_path, seed, most):
+def test_a_site_ends_near_its_bound(tmp_path, seed, most):
     figures = tmp_path / "figures.json"
     options = ["--work", tmp_path, "--cache", tmp_path, "--json", figures, "--limit=900"]
     subprocess.run([sys.executable, COMPARE, str(seed), *options], check=True)
     (result,) = json.loads(figures.read_text())
     assert not result["problem"]
-    request.applymarker(pytest.mark.xfail(seed in SLOWED_BY_LANES, reason="a bug", strict=False))
     assert result["days"] < most * result["bound_days"]

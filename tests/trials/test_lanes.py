@@ -17,7 +17,9 @@ def test_the_line_gives_way_to_a_chain_whose_lane_is_free():
     assert ManyOwners(799).run() == {"ended": 2}
 
 
-@known("journal/lanes.md")
-@pytest.mark.parametrize("seed", [107, 109, 233, 354])
+OPEN = [pytest.param(seed, marks=known("journal/lanes.md")) for seed in (233, 354)]
+
+
+@pytest.mark.parametrize("seed", [107, 109, 123, 969, 999, *OPEN])
 def test_linked_tasks_keep_the_use_of_their_lane_once_the_door_is_used_up(seed):
     ManyOwners(seed).run()

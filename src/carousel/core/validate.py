@@ -55,6 +55,8 @@ def _lanes(engine: Engine[Scheduler]) -> None:
         _same("files in a lane that are not booked", np.setdiff1d(its, booked).tolist(), [])
     unused_bytes = sum(lane.unused_bytes for lane in book.lanes.values())
     _same("unused bytes of the lanes", book.unused_bytes, unused_bytes)
+    kept_bytes = sum(lane.kept_bytes for lane in book.lanes.values())
+    _same("bytes that the lanes keep", book.kept_bytes, kept_bytes)
     _same("bytes that the lanes lack", 0, steering.room.lanes.shortfall_bytes())
 
 

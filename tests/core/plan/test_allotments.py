@@ -104,7 +104,6 @@ def test_small_files_shared_with_a_stalled_campaign_hold_up_nothing():
     assert site.ends["healthy"] - 2_000 < 1.1 * pass_s(800)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/lanes-slow-healthy-campaigns.md")
 def test_campaigns_that_fall_sick_one_after_another_leave_a_healthy_one_its_pace():
     """Each has the slots to run a fifth of the buffer at once, and then loses them."""
     names = [f"g{number}" for number in range(12)]

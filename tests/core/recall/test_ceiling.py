@@ -4,7 +4,6 @@ from random import Random
 
 import pytest
 
-from tests.support.expected_failures import known
 from tests.support.scheduler import Site, each, groups, tidy
 
 FILES = 3_000
@@ -63,11 +62,7 @@ def most_pins(requests, replans):
     return [max(its) for its in zip(*looks, strict=True)]
 
 
-@pytest.mark.parametrize(
-    "requests",
-    [20, pytest.param(30, marks=known("journal/lanes.md"))],
-    ids=["all are served", "some wait"],
-)
+@pytest.mark.parametrize("requests", [20, 30], ids=["all are served", "some wait"])
 def test_ten_new_plans_add_only_the_next_tasks_shared_inputs_to_the_pins(requests):
     pins, guests = most_pins(requests, replans=True)
     usual_pins, usual_guests = most_pins(requests, replans=False)

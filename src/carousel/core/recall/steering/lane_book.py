@@ -8,7 +8,7 @@ import numpy as np
 
 from carousel.core.catalog.bulk import extended
 from carousel.core.catalog.files import Files
-from carousel.core.plan.demand import Ints, sums
+from carousel.core.plan.demand import Flags, Ints, sums
 from carousel.core.recall.steering.needs import Need, Party
 
 Holder = Need | Party  # a production, or the party for all its requests
@@ -19,13 +19,19 @@ class Lane:
     number: int  # that its files bear. An emptied lane gets a new one
     size_bytes: int = 0
     used_bytes: int = 0  # may pass the size
+    stream_bytes: int = 0  # a larger size, which is kept from all but new lanes
     chain: Need | None = None  # the one campaign whose tasks may leave files here for later ones
     is_barred: bool = False  # with nothing open, its last task waited for a sharer or a cartridge
-    walked: int = 0  # the inputs of the chain's tasks before this place in its order are here
+    peak_bytes: int | None = None  # the most that the chain will have here, with its early files
+    least_bytes: int = 0  # the least that was unused since that was worked out
 
     @property
     def unused_bytes(self) -> int:
         return max(self.size_bytes - self.used_bytes, 0)
+
+    @property
+    def kept_bytes(self) -> int:
+        return max(self.size_bytes - self.used_bytes, self.stream_bytes - self.used_bytes, 0)
 
 
 class LaneBook:
@@ -34,7 +40,7 @@ class LaneBook:
     def __init__(self, files: Files) -> None:
         self._files, self._numbers = files, count(1)
         self.lanes: dict[Holder, Lane] = {}
-        self.unused_bytes = 0  # of all lanes
+        self.unused_bytes = self.kept_bytes = 0  # of all lanes
         self._by_number: dict[int, Lane] = {}
         self._number = np.zeros(0, np.int32)  # by file
         self._number_at = self._number.data
@@ -50,21 +56,30 @@ class LaneBook:
         """This is slow."""
         return np.flatnonzero(self._number == lane.number)
 
+    def holds(self, lane: Lane, files: Ints) -> Flags:
+        """Return which of these files, which have been offered to a lane, are in this one."""
+        return np.asarray(self._number[files] == lane.number)
+
     def resize(self, lane: Lane, size_bytes: int) -> None:
-        self.unused_bytes -= lane.unused_bytes
+        self._count(lane, -1)
         lane.size_bytes = size_bytes
-        self.unused_bytes += lane.unused_bytes
+        self._count(lane, 1)
+
+    def set_stream(self, lane: Lane, size_bytes: int) -> None:
+        self._count(lane, -1)
+        lane.stream_bytes = size_bytes
+        self._count(lane, 1)
 
     def empty(self, lane: Lane) -> None:
         """Count the lane's files as outside all lanes."""
         self._use(lane, -lane.used_bytes)
         del self._by_number[lane.number]
-        lane.number, lane.chain, lane.walked = next(self._numbers), None, 0
+        lane.number, lane.chain, lane.peak_bytes = next(self._numbers), None, None
         self._by_number[lane.number] = lane
 
     def remove(self, holder: Holder) -> None:
         if lane := self.lanes.pop(holder, None):
-            self.resize(lane, 0)
+            self._count(lane, -1)
             del self._by_number[lane.number]
 
     def enter(self, lane: Lane, files: Ints | list[int]) -> None:
@@ -110,9 +125,13 @@ class LaneBook:
                 self._use(lane, totals.item(number) - lane.used_bytes)
 
     def _use(self, lane: Lane, size_bytes: int) -> None:
-        self.unused_bytes -= lane.unused_bytes
+        self._count(lane, -1)
         lane.used_bytes += size_bytes
-        self.unused_bytes += lane.unused_bytes
+        self._count(lane, 1)
+
+    def _count(self, lane: Lane, sign: int) -> None:
+        self.unused_bytes += sign * lane.unused_bytes
+        self.kept_bytes += sign * lane.kept_bytes
 
 
 def holder_of(need: Need) -> Holder:

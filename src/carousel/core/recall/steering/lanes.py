@@ -13,7 +13,7 @@ docs/internals/steering.md has the whole proof.
 
 import math
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -23,16 +23,20 @@ from carousel.core.context import Context
 from carousel.core.plan.demand import distinct
 from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.chains import Chain
 from carousel.core.recall.steering.lane_book import Holder, Lane, holder_of
-from carousel.core.recall.steering.line import Chain, first_of
+from carousel.core.recall.steering.line import first_of
 from carousel.core.recall.steering.needs import Need
 from carousel.core.recall.steering.scale import Scale
 from carousel.protocol.listing import bytes_of
 
 DOOR = 1 / 16  # of the cap
 WIDE = 1 / 8  # of the cap: a larger lane is kept only while its campaign can use it
+STREAM = 1 / 8  # of the cap: the lanes of healthy productions widen to this together,
+SICK = 1 / 4  # once sick campaigns hold so much
 CROWD = 128  # campaigns: for each so many, the looks at wide lanes are spaced further
-MAX_WALKED = 2**12  # inputs of one chain at a time, and one task's more
+SLACK = 1 / 256  # of the cap: a chain's lane that keeps more unused is measured at each tick,
+GROWTH = 1 / 64  # and whenever it keeps so much more than it did
 
 MayOpen = Callable[[Need, int], bool]  # says whether only room can keep a task from opening
 
@@ -52,6 +56,7 @@ class Lanes:
         self._new: dict[Need, None] = {}  # since the last step
         self._has_wide = False  # at the last review, some lane or wish was larger than the door
         self._reviewed_at = -math.inf
+        self._streams: dict[Need, int] = {}  # how far their lanes should widen
 
     # The rule.
 
@@ -65,10 +70,18 @@ class Lanes:
 
     def kept_from(self, need: Need | None) -> float:
         """Return the free room that is not the campaign's to book."""
-        kept_bytes = self._book.unused_bytes + self._wished_bytes + self.door_bytes
+        kept_bytes = self._book.kept_bytes + self._wished_bytes + self.door_bytes
         if need and (lane := self._book.lanes.get(holder := holder_of(need))):
-            kept_bytes -= lane.unused_bytes + self._wishes.get(holder, 0)
+            kept_bytes -= lane.kept_bytes + self._wishes.get(holder, 0)
         return kept_bytes
+
+    def left_for(self, need: Need, free_bytes: int) -> float:
+        """Return what the campaign may book. It may fill its lane whatever is left of the door."""
+        left_bytes, book = free_bytes - self.kept_from(need), self._book
+        if not (lane := book.lanes.get(holder_of(need))) or left_bytes >= lane.kept_bytes:
+            return left_bytes
+        spare_bytes = max(free_bytes - book.unused_bytes - self._wished_bytes, 0)
+        return min(lane.kept_bytes, lane.unused_bytes + spare_bytes, free_bytes)
 
     def has_room_for(self, need: Need, task: int, new: list[int], free_bytes: int) -> bool:
         """Return whether the task's `new` files fit the campaign's lane, which may grow for it."""
@@ -77,18 +90,18 @@ class Lanes:
         lane, size_bytes = self._book.of(need), sum(map(self._files.size.item, new))
         if not need.has_opened:
             self._fit_to(need, task)
-        if lane.chain is need and need.queue.id in self._chains:
-            self._walk(need, lane)
         if self.are_laid and lane.size_bytes < self._size_for(need) and self._may_open(need, task):
             self._widen(need, lane, free_bytes)
         return size_bytes <= min(lane.unused_bytes, free_bytes)
 
     def admits(self, need: Need, task: int, new: list[int], free_bytes: int) -> bool:
         """Return whether booking the task's `new` files keeps the invariant, and the door."""
-        left_bytes = free_bytes - sum(map(self._files.size.item, new))
-        if left_bytes >= self.kept_from(None) or self.has_room_for(need, task, new, free_bytes):
+        size_bytes, lane = sum(map(self._files.size.item, new)), self._book.of(need)
+        if size_bytes <= free_bytes - self.kept_from(None) + lane.kept_bytes - lane.unused_bytes:
             return True
-        return left_bytes >= self.kept_from(need) and self.takes(need, task, new)
+        if self.has_room_for(need, task, new, free_bytes):
+            return True
+        return size_bytes <= self.left_for(need, free_bytes) and self.takes(need, task, new)
 
     def admits_first(self, need: Need, new: list[int], free_bytes: int) -> bool:
         """Likewise for the line's first task, whose proof counts on the whole buffer.
@@ -116,7 +129,8 @@ class Lanes:
         return bool(lane and lane.size_bytes >= self._size_for(need) > 0)
 
     def would_cover(self, need: Need, free_bytes: int) -> bool:
-        return self.covers(need) or self._size_for(need) <= free_bytes - self._book.unused_bytes
+        spare_bytes = free_bytes - self._book.unused_bytes
+        return self.covers(need) or self._lacking_bytes(need) <= spare_bytes
 
     def is_empty_for(self, need: Need) -> bool:
         """Return whether the campaign has nothing open, and its lane may take its next task."""
@@ -128,7 +142,7 @@ class Lanes:
         lane = self._book.of(need)
         lane.is_barred = need.shares_next = need.is_out_of_turn = False
         self._fit_to(need, task)
-        if lane.used_bytes < max(lane.size_bytes, self._size_for(need)):
+        if lane.used_bytes < max(lane.size_bytes, self._size_for(need), self._streams.get(need, 0)):
             new = self._books.unbooked(need.queue.campaign.inputs(task))
             if new and self.takes(need, task, new):
                 self._book.enter(lane, new)
@@ -154,6 +168,16 @@ class Lanes:
         return next((it for it in owners if it is not need and not _is_well(it)), None)
 
     def _size_for(self, need: Need) -> int:
+        lane = self._book.lanes.get(holder_of(need))
+        if lane and lane.chain is need and lane.peak_bytes:
+            return lane.peak_bytes
+        return self._width_of(need)
+
+    def _lacking_bytes(self, need: Need) -> int:
+        lane = self._book.of(need)
+        return max(self._size_for(need) - lane.used_bytes, 0) - lane.unused_bytes
+
+    def _width_of(self, need: Need) -> int:
         """Return the most that the campaign needs at once, if its tasks run one by one.
 
         A wide task that is above the mean counts only in its turn, so no room idles for it.
@@ -177,8 +201,7 @@ class Lanes:
 
     def _widen(self, need: Need, lane: Lane, free_bytes: float) -> int:
         """Make the lane large enough for the campaign, or return what it lacks for that."""
-        size_bytes = self._size_for(need)
-        lacking_bytes = max(size_bytes - lane.used_bytes, 0) - lane.unused_bytes
+        size_bytes, lacking_bytes = self._size_for(need), self._lacking_bytes(need)
         if lacking_bytes > max(free_bytes - self._book.unused_bytes, 0):
             return lacking_bytes
         self._book.resize(lane, max(size_bytes, lane.size_bytes))
@@ -189,12 +212,17 @@ class Lanes:
     # Chains: campaigns whose tasks leave files on disk for later ones.
 
     def follow(self, chains: dict[int, Chain]) -> None:
-        """The line has a new order, in which its chains have other widths."""
-        changed, self._chains = self._chains.keys() | chains.keys(), chains
-        for lane in self._book.lanes.values():
-            if lane.chain and lane.chain.queue.id in changed:
-                self._book.resize(lane, 0)
-                self._book.empty(lane)
+        """The line has a new order. A chain keeps its lane, unless it needs more room in that."""
+        book, changed, self._chains = self._book, self._chains.keys() | chains.keys(), chains
+        for lane in book.lanes.values():
+            if (need := lane.chain) and need.queue.id in changed:
+                had_room, unused_bytes = bool(lane.size_bytes), lane.unused_bytes
+                book.resize(lane, 0)
+                book.empty(lane)
+                if had_room and need.is_live and need.queue.id in chains:
+                    lane.chain = need
+                    if (peak_bytes := self._measure(need, lane)) <= lane.used_bytes + unused_bytes:
+                        book.resize(lane, peak_bytes)
         self._has_wide, self._reviewed_at = True, -math.inf
 
     def _is_chain(self, need: Need) -> bool:
@@ -207,21 +235,51 @@ class Lanes:
         """Return whether the lane is this chain's. Two that were half read could fill it."""
         lane = self._book.of(need)
         if lane.chain is not need and not (lane.chain and _can_go_on(lane.chain)):
-            lane.chain, lane.walked = need, 0
-            if chain := self._chains.get(need.queue.id):
-                self._book.enter(lane, self._books.claimed_and_booked(chain.on_disk))
+            lane.chain, lane.peak_bytes = need, None
         return lane.chain is need
 
-    def _walk(self, need: Need, lane: Lane) -> None:
-        """A file that was read early joins the lane once the order has come to it."""
-        if need.order and first_of(need) and lane.walked < need.order.at:
-            tasks = need.order.between(lane.walked, min(need.order.at, lane.walked + MAX_WALKED))
-            batch = need.queue.campaign.tasks
-            counts = batch.offsets[tasks + 1] - batch.offsets[tasks]
-            tasks = tasks[: counts.cumsum().searchsorted(MAX_WALKED) + 1]
-            files = distinct(batch.inputs_of(tasks))
-            self._book.enter(lane, self._books.claimed_and_booked(files))
-            lane.walked += len(tasks)
+    def is_only_early(self, need: Need, task: int, new: list[int], free_bytes: int) -> bool:
+        """Return whether only the room that is kept for the chain's earlier tasks is in the way."""
+        first = first_of(need) if need.queue.id in self._chains else None
+        fits = sum(map(self._files.size.item, new)) <= self.left_for(need, free_bytes)
+        return fits and bool(first and first[1] != task)
+
+    def _tighten(self, need: Need, lane: Lane, free_bytes: int, is_tick: bool) -> None:
+        """Measure the chain if that may gain room. Its lane grows by no more than it takes in.
+
+        A narrow chain is spared that work while its whole width can stand idle.
+        """
+        unused_bytes, cap_bytes = lane.unused_bytes, self._scale.cap_bytes
+        if self._width_of(need) <= min(SLACK * cap_bytes, free_bytes - self.kept_from(None)):
+            if lane.peak_bytes:
+                self._book.empty(lane)
+                self._book.resize(lane, self._width_of(need))
+                lane.chain = need
+            return
+        lane.least_bytes = min(lane.least_bytes, unused_bytes)
+        may_gain = lane.size_bytes < self._size_for(need) or unused_bytes > SLACK * cap_bytes
+        is_due = may_gain and (is_tick or lane.peak_bytes is None)
+        if is_due or unused_bytes > lane.least_bytes + GROWTH * cap_bytes:
+            first_of(need)  # which moves its order on
+            peak_bytes = self._measure(need, lane)
+            if 0 < lane.size_bytes < peak_bytes <= lane.used_bytes + unused_bytes:
+                self._book.resize(lane, peak_bytes)
+
+    def _measure(self, need: Need, lane: Lane) -> int:
+        """Take the chain's early files into its lane, so that their room is not kept twice.
+
+        Return the size that the lane then needs.
+        """
+        book, chain, owed = self._book, self._chains[need.queue.id], self._books.owed_on
+        if len(files := chain.files) > 4 * (len(self._buffer.by_file) + len(owed)):
+            debts = np.fromiter(owed, np.int32, len(owed))
+            files = chain.own(distinct(np.concatenate([self._buffer.files(), debts])))
+        book.enter(lane, files := self._books.claimed_and_booked(files))
+        files = files[book.holds(lane, files)]
+        place = need.order.at if need.order else 0
+        lane.peak_bytes = max(chain.peak_from(place, files, self._files.size[files]), 1)
+        lane.least_bytes = max(lane.peak_bytes - lane.used_bytes, 0)
+        return lane.peak_bytes
 
     # Who has a lane.
 
@@ -231,6 +289,7 @@ class Lanes:
 
     def forget(self, need: Need) -> None:
         self._new.pop(need, None)
+        self._streams.pop(need, None)
         for holder in list[Holder]([need] if need.party.campaigns else [need, need.party]):
             self._book.remove(holder)
             self._wished_bytes -= self._wishes.pop(holder, 0)
@@ -254,7 +313,7 @@ class Lanes:
             return True
         if need.shares_next:
             return False
-        is_wide = self._size_for(need) > self._wide_bytes
+        is_wide = self._width_of(need) > self._wide_bytes
         if need.refusal and need.refusal.cause in (Cause.SHARER, Cause.LIBRARY):
             other = need.refusal.whose
             if is_wide or other is need or not _is_well(other):
@@ -279,7 +338,7 @@ class Lanes:
                 book.empty(lane)
             for need in filter(self._is_chain, able):
                 if self._claim(need) and need.queue.id in self._chains:
-                    self._walk(need, lane)
+                    self._tighten(need, lane, free_bytes, is_tick)
             sizes = list(map(self._size_for, able))
             book.resize(lane, max([it for it in sizes if it <= lane.size_bytes], default=0))
             short += [it for it, size in zip(able, sizes, strict=True) if size > lane.size_bytes]
@@ -299,6 +358,26 @@ class Lanes:
                 self._has_wide = True
         for holder, needs in by_holder.items() if is_tick else ():
             self._clear(book.lanes[holder], needs, free_bytes)
+
+    def widen_streams(self, productions: Iterable[Need], sick_bytes: float, free: int) -> None:
+        """Beside much sick work, a lane of one task would cost a mount for each task.
+
+        These lanes widen only by files that they hold, and by room beyond the door.
+        """
+        book, cap_bytes, before = self._book, self._scale.cap_bytes, self._streams
+        well = filter(self._may_stream, productions if sick_bytes > SICK * cap_bytes else ())
+        unread = {need: need.unread_bytes for need in well}
+        part = min(STREAM * cap_bytes / (sum(unread.values()) + 1), 1)
+        self._streams = {need: int(part * its) for need, its in unread.items()}
+        for need in before | self._streams:
+            lane, spare_bytes = book.of(need), max(int(free - self.kept_from(None)), 0)
+            most_bytes = lane.used_bytes + lane.kept_bytes + spare_bytes
+            book.set_stream(lane, min(self._streams.get(need, 0), most_bytes))
+
+    def _may_stream(self, need: Need) -> bool:
+        is_barred = need.refusal and need.refusal.cause in (Cause.SHARER, Cause.LIBRARY)
+        has_failed = need.queue.parked and not need.queue.at_work
+        return _can_go_on(need) and self.covers(need) and not (is_barred or has_failed)
 
     def _take_in(self, need: Need, size_bytes: int) -> None:
         """Count the campaign's own files in its lane, before that takes room from the door.

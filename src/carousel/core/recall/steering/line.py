@@ -6,30 +6,16 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from carousel.core.plan.certificate import overlap
 from carousel.core.plan.demand import (
-    Flags,
     Ints,
-    Want,
-    dense_ids,
     middles,
     run_starts,
     sorting_order,
 )
 from carousel.core.plan.layout import Layout
 from carousel.core.plan.proof import Proof
+from carousel.core.recall.steering.chains import Chain, find_chains
 from carousel.core.recall.steering.needs import Need, Order
-
-
-@dataclass(frozen=True, slots=True)
-class Chain:
-    """A campaign whose tasks share inputs with each other, and few with the line's others."""
-
-    widths: Ints  # by place in its order: the most that it needs on disk from there on
-    on_disk: Ints  # its files that were there when the line was drawn. The widths count them
-
-    def width_from(self, place: int) -> int:
-        return int(self.widths[place]) if place < len(self.widths) else 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,43 +46,9 @@ def draw(plan: Proof) -> Line:
         is_left[tasks] = False  # the tasks with one input come last
         left = np.flatnonzero(is_left).astype(np.int32)
         orders[want.campaign] = np.r_[tasks, left], np.r_[its, left * 0 + len(turns)]
-    return Line(fallback.need_bytes - fallback.promised_bytes, orders, rank, _chains(plan, orders))
-
-
-def _chains(plan: Proof, orders: dict[int, tuple[Ints, Ints]]) -> dict[int, Chain]:
-    demand, found = plan.demand, dict[int, Chain]()
-    wants = [want for want in demand.wants if want.campaign in orders]
-    places = [_places(want, orders[want.campaign][0]) for want in wants]
-    numbered = [
-        dense_ids(want.tasks.inputs[its >= 0]) for want, its in zip(wants, places, strict=True)
-    ]
-    owners, is_there = np.zeros(len(demand.size), np.int16), np.zeros(len(demand.size), np.bool_)
-    is_there[demand.on_disk] = True
-    for _, files in numbered:
-        owners[files] += 1
-    for want, its, (numbers, files) in zip(wants, places, numbered, strict=True):
-        sizes = demand.size[files]
-        if len(files) < len(numbers) and 2 * sizes[owners[files] > 1].sum() <= sizes.sum():
-            widths = _widths(its[its >= 0], numbers, sizes, is_there[files])
-            found[want.campaign] = Chain(widths, files[is_there[files]])
-    return found
-
-
-def _places(want: Want, order: Ints) -> Ints:
-    """Return for each input the place of its task in the order, or -1."""
-    places = np.full(want.tasks.count, -1, np.int32)
-    places[order] = np.arange(len(order))
-    return places.repeat(np.diff(want.tasks.offsets))
-
-
-def _widths(places: Ints, numbers: Ints, sizes: Ints, is_there: Flags) -> Ints:
-    """The task at each of `places` reads the file with that one of `numbers`."""
-    count = int(places.max()) + 1
-    since, until = np.full(len(sizes), count, np.int32), np.zeros(len(sizes), np.int32)
-    np.minimum.at(since, numbers, places)
-    np.maximum.at(until, numbers, places)
-    since[is_there] = 0
-    return np.maximum.accumulate(overlap(since, until, sizes, count)[::-1])[::-1]
+    return Line(
+        fallback.need_bytes - fallback.promised_bytes, orders, rank, find_chains(plan, orders)
+    )
 
 
 def _rank(plan: Proof) -> dict[int, int]:

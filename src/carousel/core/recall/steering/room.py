@@ -110,6 +110,7 @@ class Room:
         self.overcounting: object = None  # a guard that keeps room for reads that were cancelled
         self._head: tuple[Need, int] | None = None
         self._working_bytes = 0.0  # of the running tasks that can be counted on to end
+        self._sick_bytes = 0.0  # the backlogs of campaigns that are stalled, or have held tasks
         self._surveyed_at, self._knows_backlogs = -math.inf, False
         self._sampled_in: object = None  # the last step that took a sample, by its `Ready`
         self._is_idle = False  # every campaign that has files to read is stalled
@@ -140,6 +141,8 @@ class Room:
         if knows_backlogs:
             coming_bytes = self._working_bytes + books.unready_bytes
             self.lanes.begin_step(self.free_bytes, coming_bytes, is_tick=is_tick)
+            able = (it for it in self.productions if not self._holds_too_much(it))
+            self.lanes.widen_streams(able, self._sick_bytes, self.free_bytes)
 
     def _survey(self) -> None:
         """Count what the campaigns hold. A crowd of them is counted less often."""
@@ -158,6 +161,7 @@ class Room:
         self.backlog_bytes = min(backlog_bytes, self._buffer.used_bytes)
         working = (it for it in self.busy if not (it.queue.stalled or it.queue.stuck))
         self._working_bytes = sum([it.working_bytes for it in working])
+        self._sick_bytes = sum([it.backlog_bytes for it in self.busy if it.queue.standing])
         books.unready_bytes = sum([need.unready_bytes for need in self.busy])
 
     def _weigh(self, need: Need) -> bool:
@@ -297,7 +301,7 @@ class Room:
 
     def _space_for(self, need: Need) -> float:
         """The guard's headroom is its least over all turns, so a request asks it for each file."""
-        free_bytes, guard = self.free_bytes - self.lanes.kept_from(need), self._guarded.guard
+        free_bytes, guard = self.lanes.left_for(need, self.free_bytes), self._guarded.guard
         is_narrow = self.line.width_bytes < NARROW * self._scale.cap_bytes
         if guard and need.linked and is_narrow and not need.is_request:
             free_bytes = min(free_bytes, guard.headroom_bytes(free_bytes / 2))
@@ -341,7 +345,7 @@ class Room:
         left = (times * free - opened) / (1 + times)
         if quickest and self._run_s(need) > SLOWER * self._run_s(quickest):
             kept = KEEP * cap - quickest.opened_bytes - quickest.pinned_bytes
-            left = min(left, free - kept)
+            left = min(left, free - self.lanes.door_bytes - kept)
         if not self.has_requests():
             return left
         window = WINDOW * (self.usable_bytes() + need.backlog_bytes)
@@ -602,7 +606,8 @@ class Room:
         free = float(self.free_bytes)
         if need.has_opened or need.queue.parked:  # the budgets leave a first task to the lanes
             part = 1 if need.linked and self.head() == (need, task) else 1 / 2
-            spare_bytes = part * (free - self.lanes.kept_from(need))
+            left_bytes = self.lanes.left_for(need, self.free_bytes)
+            spare_bytes = min(left_bytes, part * (left_bytes + self.lanes.door_bytes))
             free = min(free, max(self._space_for(need), spare_bytes))
         return size_bytes > max(free, 0) or self.is_full(need, 1)
 
@@ -636,8 +641,11 @@ class Room:
         is_in_lane = is_idle and self.lanes.has_room_for(need, task, new, self.free_bytes)
         is_in_lane = is_in_lane and self.may_use_lane(need)
         is_short = not is_in_lane and self._is_over_budget(need, task, sum(map(size, new)))
-        if is_short or not self._leaves_the_lanes(need, task, new) or self._awaits_backlogs(new):
+        if is_short or self._awaits_backlogs(new):
             return Refusal(Cause.ROOM, need)
+        if not self._leaves_the_lanes(need, task, new):
+            is_early = self.lanes.is_only_early(need, task, new, self.free_bytes)
+            return Refusal(Cause.TURN if is_early else Cause.ROOM, need)
         if other := self.find_sharer(need, new, welcome):
             return Refusal(Cause.SHARER, other)
         pins = [f for f in new if sum(books.claimants(f).waiting.values()) > need.linked]
