@@ -3,6 +3,7 @@
 from collections import Counter
 from random import Random
 
+import numpy as np
 import pytest
 from msgspec.structs import force_setattr
 
@@ -10,6 +11,7 @@ from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.evictions import Evictions
 from carousel.core.recall.steering.needs import Party
 from tests.trials.checks import Violation
+from tests.trials.rare_events import MAX_SEARCHED
 from tests.trials.trial import Trial
 
 TRAITS = ["split", "late", "crowd", "stalls"]
@@ -27,8 +29,10 @@ def test_evictions_break_no_promise_under_faults():
 
 
 def ignores_started_tasks(patch):
-    def is_unfinished(_, need, files, tasks):
-        return need.queue.campaign.state[tasks] == 0
+    def is_unfinished(self, need, files, tasks):
+        """A request still keeps its own party's loans, or that would be a second bug."""
+        is_own = [need.is_request and self._books.loans[it] is need.party for it in files.tolist()]
+        return (need.queue.campaign.state[tasks] == 0) & ~np.array(is_own, np.bool_)
 
     patch.setattr(Evictions, "_can_wait", is_unfinished)
 
@@ -43,6 +47,7 @@ def takes_every_file_for_a_loan(patch):
     patch.setattr(Books, "_book", lending)
 
 
+@pytest.mark.timeout(1_500)
 @pytest.mark.parametrize(
     ("bug", "words"),
     [(ignores_started_tasks, " lost "), (takes_every_file_for_a_loan, "no campaign is done")],
@@ -50,5 +55,5 @@ def takes_every_file_for_a_loan(patch):
 def test_a_wrong_eviction_is_caught(monkeypatch, bug, words):
     bug(monkeypatch)
     with pytest.raises(Violation, match=f"early delete: .*{words}"):
-        for seed in range(20):
+        for seed in range(MAX_SEARCHED):
             with_the_choice(seed).run()
