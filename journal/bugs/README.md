@@ -1314,7 +1314,6 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [renew-all-drops-the-sites-authority](renew-all-drops-the-sites-authority.md) | `renew all` dropped the site's own authority |
 | [remainder-keeps-the-old-calibration](remainder-keeps-the-old-calibration.md) | A remainder kept the old calibration beside a new `shared`, and lost its table's columns |
 | [remainder-of-a-redo-loses-its-columns](remainder-of-a-redo-loses-its-columns.md) | The remainder of a redo lost its task table's columns |
-| [lanes-slow-healthy-campaigns](lanes-slow-healthy-campaigns.md) | The lanes slow healthy campaigns (open) |
 | [lanes-slow-healthy-campaigns](lanes-slow-healthy-campaigns.md) | The lanes slow healthy campaigns |
 | [idle-simulation-wakes-for-mirrors](idle-simulation-wakes-for-mirrors.md) | An idle simulation woke for mirrors without end |
 | [watchdog-blames-a-crowd](watchdog-blames-a-crowd.md) | The watchdog took a crowd for one long turn |
