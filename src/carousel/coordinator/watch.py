@@ -109,6 +109,8 @@ class Watch:
 
     async def survey_crowd(self, leader: Leader) -> NoReturn:
         """Examine the unfinished campaigns in turns, if they are too many for each answer."""
+        durations = leader.engine.context.durations
+        await asyncio.sleep(durations.chores_wait_s(len(leader.catalog.unfinished)))
         while True:
             await asyncio.sleep(POLL_S / (leader.survey.parts if leader.survey.crowded else 1))
             with leader.alone("the search for campaigns in trouble"):

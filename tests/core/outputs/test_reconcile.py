@@ -4,6 +4,7 @@ import contextlib
 import sqlite3
 
 from carousel.core.catalog.bulk import TaskBatch
+from carousel.core.durations import Durations
 from carousel.core.outputs.replicas import reconcile, verdicts
 from carousel.protocol.commands import CampaignSpec
 from carousel.protocol.storage import CheckOutputs
@@ -59,6 +60,22 @@ async def test_a_failover_checks_no_node_that_is_known_to_have_its_outputs(clust
     await cluster.settled()
     assert await fail_over(cluster, monkeypatch) == set()
     await cluster.healthy(range(3))
+
+
+async def test_beside_a_crowd_a_new_leader_collects_losers_only_after_its_start(
+    cluster, monkeypatch
+):
+    await cluster.commit(range(3))
+    await cluster.run_task(2)  # it is never offered
+    await cluster.settled()
+    listed_at, forgotten = [], verdicts.forgotten
+    monkeypatch.setattr(Durations, "chores_wait_s", lambda *_: 50 * stored_outputs.TICK_S)
+    monkeypatch.setattr(
+        verdicts, "forgotten", lambda *all: listed_at.append(cluster.now) or forgotten(*all)
+    )
+    await fail_over(cluster, monkeypatch)
+    assert min(listed_at) >= cluster.context.started_at + 50 * stored_outputs.TICK_S
+    await until(lambda: cluster.on_disk("s1") == [0, 1, 2])
 
 
 def lose_a_row(cluster, task: int) -> None:

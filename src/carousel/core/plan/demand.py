@@ -129,4 +129,6 @@ def distinct(values: Ints) -> Ints:
 
 def run_starts(values: Ints) -> Ints:
     """Where each run of equal values begins."""
-    return np.flatnonzero(np.r_[len(values) > 0, values[1:] != values[:-1]])
+    begins = np.ones(len(values), np.bool_)
+    np.not_equal(values[1:], values[:-1], out=begins[1:])
+    return begins.nonzero()[0]

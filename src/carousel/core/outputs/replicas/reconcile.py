@@ -62,6 +62,9 @@ class Reconciler:
     ) -> None:
         self._context, self._needs, self._repair, self._doubts = context, needs, repair, doubts
         self._spares = spares
+        # A listing costs a call for each campaign, and finds only garbage and spares.
+        wait_s = context.durations.chores_wait_s(len(context.catalog.unfinished))
+        self._lists_from = context.started_at + wait_s
         self._passes: dict[Peer, _Pass] = {}
         self._searched: dict[Peer, int] = {}  # `Needs.losses`, as its last whole listing began
 
@@ -123,6 +126,9 @@ class Reconciler:
 
     def _step(self, peer: Peer, answer: Answer | None) -> None:
         context, current = self._context, self._passes[peer]
+        if not (current.steps or current.check) and context.now < self._lists_from:
+            context.timers.set(self._lists_from, self._step, peer, None)
+            return
         current.steps = current.steps or self._steps(peer, current)
         try:
             question = current.steps.send(answer)
@@ -242,8 +248,8 @@ class Reconciler:
         """Use or collect what a node has. Say whether there were losers among it."""
         context = self._context
         garbage = found.garbage(context.catalog.site.restored_floor, context.next_id)
-        self._repair.adopt(node, found.campaign, found.winners())
-        self._spares.seen(node, found.campaign, found.winners())
+        self._repair.adopt(node, found.campaign, winners := found.winners())
+        self._spares.seen(node, found.campaign, winners)
         if garbage.any():
             context.send(peer, CollectOutputs(found.keys(garbage)))
         return bool((garbage & ~found.won()).any())
