@@ -62,7 +62,7 @@ class Durations:
     holdup_note_s: float = 1  # at least, between the log's records of how long others are held up
     hold_look_s: float = 1  # at least, between two looks at the campaigns that held tasks stop
     flood_s: float = 0.5  # after a step with a flood of arrivals, the next ones wait for a step
-    crowd_start_s: float = 0.5  # for each thousand unfinished ones: see `chores_wait_s`
+    crowd_start_s: float = 1  # for each thousand unfinished ones: see `chores_wait_s`
     between_turns_s: float = 0.005  # of a command whose work is too much for one step
 
     # Outputs.
@@ -92,7 +92,7 @@ class Durations:
 
     def chores_wait_s(self, campaigns: int) -> float:
         """Return how long a new leader puts off the passes over them that no task waits for."""
-        return campaigns // 1_000 * self.crowd_start_s
+        return min(campaigns // 1_000, 10) * self.crowd_start_s
 
     def sped_up(self, factor: float) -> Self:
         """For a cluster whose tasks and faults are played faster than life."""

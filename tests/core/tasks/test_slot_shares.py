@@ -107,6 +107,18 @@ def test_a_newcomer_that_outranks_a_crowd_does_not_wait_for_its_next_line_up(mon
     site.until(lambda: "urgent" in site.ends, 5 * RUN_S)
 
 
+def test_nor_does_one_that_many_others_follow_into_the_crowd_within_a_step(monkeypatch):
+    monkeypatch.setattr(dispatch, "LINE_UP_S", RUN_S)
+    site = Site(tidy(10), (1_000,), 1, {"grid": (1, 1)})
+    for number in range(2 * slot_shares.SHORTLIST):
+        site.offer(f"a{number}", each([0]), RUN_S)
+    site.wait(RUN_S)
+    site.offer("urgent", each([1]), RUN_S, priority=1)
+    for number in range(2 * dispatch.NEWCOMERS):
+        site.offer(f"b{number}", each([1]), RUN_S)
+    site.until(lambda: "urgent" in site.ends, 20 * RUN_S)
+
+
 def test_a_round_beside_a_crowd_looks_at_every_campaign_over_several_steps(monkeypatch):
     monkeypatch.setattr(scheduler, "ROUND_PORTION", 8)
     site = Site(tidy(10), (1_000,), 1, {"grid": (1, 1)})

@@ -159,7 +159,9 @@ class Dispatcher:
         """A newcomer to the crowd is first seen at the next line-up, unless it outranks all."""
         crowd, context = self._crowds[pool.name], self._context
         may_start = partial(self._may_start, pool)
-        newest = islice(reversed(self._queues.waiting.values()), NEWCOMERS)
+        size, crowd.size = crowd.size, len(self._queues.waiting)
+        more = max(crowd.size - size, 0)  # a new leader finds hundreds in each step
+        newest = islice(reversed(self._queues.waiting.values()), NEWCOMERS + more)
         is_outranked = any(
             crowd.is_outranked_by(it) and it.slots and may_start(it) for it in newest
         )

@@ -341,7 +341,8 @@ class TaskQueues:
         return all(queue.id in self.requests for queue in queues)
 
     def _scan_some(self) -> None:
-        """The scans take turns."""
+        """The scans take turns. A crowd may have started since the last step."""
+        self._files_left = min(self._files_left, self._portion())
         while self._scans and self._files_left > 0 and self.readers:
             scan = self._scans.popleft()
             if (files := next(scan.portions, None)) is not None:

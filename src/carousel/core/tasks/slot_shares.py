@@ -68,6 +68,7 @@ class Crowd:
 
     def __init__(self) -> None:
         self.due_at = -math.inf  # of the next line-up
+        self.size = 0  # how many campaigns waited for any pool, at the last look
         self._lines: list[deque[TaskQueue]] = []
         self._top_priority = 0  # at the last line-up
 
