@@ -2,6 +2,7 @@
 
     python bench/bigopen.py FOLDER --files 200000000    # builds the site, and stops it
     python bench/bigopen.py FOLDER --ended 100000       # submits and cancels so many requests
+    python bench/bigopen.py FOLDER --crowd              # leaves a crowd, for `--parts failover`
     python bench/bigopen.py FOLDER                      # starts it and times it; repeat at will
 
 The site is that of bigsite.py, but `big` is open. A coordinator needs 0.1 GB of memory and 0.06 GB
@@ -33,6 +34,7 @@ from carousel.protocol.commands import ChangeCampaign, HoldCartridge, Limit
 PART_FILES = 5_000_000
 JOINED_DATASETS = "run00*"  # up to 20 million files
 SAMPLES, ADDS, RUSH = 100, 10, 2_000
+LAG_ENTRIES, REST_S = 30, 5
 SLEEP = "sh", "-c", "sleep 1; echo ok", ">", "said"
 PARTS = ["rest", "submits", "adds", "faults", "rush", "crowd", "joined"]
 
@@ -191,7 +193,7 @@ class OpenBench(Bench):
         self.cancel([path])
         return submit_s, first_s
 
-    def time_crowd(self):
+    def add_crowd(self):
         """Eight threads submit while the drives are lent out, and then the requests all run."""
 
         def submit(path):
@@ -211,9 +213,31 @@ class OpenBench(Bench):
         until(self.all_staged)
         self.note(staged=self.look(), rss_crowded_gb=self.memory())
         self.crowded = True
+        return paths
+
+    def time_crowd(self):
+        paths = self.add_crowd()
         self.time_faults("crowded_")
         self.note(cancels_s=timed(self.cancel, paths))
         self.crowded = False
+
+    def time_failover(self):
+        """Kill the leader twice: before a request for staged files, and one for files on tape."""
+        name = f"fresh{self.run_number}"
+        self.cli("library", "generate", 2 * SMALL_FILES, "1kB", "--dataset", name)
+        self.client.add_inventory(listing := self.folder / f"cluster/{name}.csv")
+        for kind, files in ("staged", self.real), ("tape", pl.read_csv(listing)["file"].to_list()):
+            self.cli("up")
+            until(self.all_follow)
+            time.sleep(REST_S)
+            self.real, leader = files, self.leader()
+            began = time.monotonic()
+            self.kill([leader])
+            self.note(**{f"failover_{kind}_s": self.recover(began)})
+
+    def all_follow(self):
+        sequences = [it.sequence for it in self.client.status().coordinators]
+        return max(sequences) - min(sequences) < LAG_ENTRIES
 
     def all_staged(self):
         before = self.client.status().buffer.files
@@ -253,7 +277,8 @@ def main():
     parser.add_argument("--files", type=int, help="to build the site with")
     parser.add_argument("--ended", type=int, help="requests to add to its history")
     parser.add_argument("--unfinished", type=int, default=10_000, help="requests in the crowd")
-    parser.add_argument("--parts", nargs="*", choices=PARTS, default=PARTS, help="to time")
+    parser.add_argument("--parts", nargs="*", choices=[*PARTS, "failover"], default=PARTS)
+    parser.add_argument("--crowd", action="store_true", help="add it, and leave it unfinished")
     parser.add_argument("--memory-gb", type=float, default=100, help="past which the run stops")
     args = parser.parse_args()
     building, saved = args.files is not None, args.folder / "site.json"
@@ -263,9 +288,13 @@ def main():
     vars(args).update(files=site["files"], coordinators=3, campaigns=9_500, samples=SAMPLES)
     bigsite.FILE_BYTES = 10**6  # so that any 100 files are a request, in the buffer of 10 GB
     bench = OpenBench(args)
+    bench.crowded = "failover" in args.parts
     try:
         if building:
             bench.build()
+        elif args.crowd:
+            bench.restart(site["runs"])
+            bench.add_crowd()
         else:
             bench.restart(site["runs"])
             bench.add_history(args.ended) if args.ended else bench.measure()
