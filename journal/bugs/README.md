@@ -183,6 +183,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [frozen-behind-hung-task](frozen-behind-hung-task.md) | A queued campaign that waited for one hung task stopped all reads |
 | [full-campaign-blocks-cartridge](full-campaign-blocks-cartridge.md) | A campaign with no room for its next file kept others from that cartridge |
 | [full-disk-cannot-be-emptied](full-disk-cannot-be-emptied.md) | A storage node whose disk was full could not delete outputs |
+| [arriving-copy-counted-twice](arriving-copy-counted-twice.md) | A node refused copies for which its share and its disk had room |
 | [gained-checksum-is-not-checked](gained-checksum-is-not-checked.md) | A checksum that `inventory add` gave to a staged file was never checked |
 | [gateway-stages-from-held-cartridge](gateway-stages-from-held-cartridge.md) | The gateway had the site mount a cartridge that was on hold |
 | [gateways-swap-duty-for-ever](gateways-swap-duty-for-ever.md) | Two gateways whose disks stalled in turn swapped duty for ever. The damping now ends once both have been up for one and a half mounts |

@@ -49,7 +49,7 @@ async def started(disk: Path):
 
 async def measure(area: Outputs) -> None:
     buffer = SimpleNamespace(written_bytes=0, used_bytes=0, share_bytes=0, footprint=Footprint())
-    buffer.is_on_own_disk = True
+    buffer.is_on_own_disk, buffer.arriving_paths = True, []
     await Space(area.layout.folder, buffer, area, lambda _: None).measure()
 
 
@@ -160,3 +160,29 @@ async def test_a_file_system_that_counts_no_free_inodes_is_not_full(
     monkeypatch.setattr(os, "statvfs", lambda _: told)
     async with started(disk) as area:
         assert not area.space().full and await repair(area, KEYS[:1], bytes(70_000))
+
+
+async def test_what_has_come_of_a_copy_takes_the_disks_room_only_once(disk, monkeypatch):
+    monkeypatch.setattr(space, "UNSTAGED_BYTES", 0)
+    data, has_come, may_end = bytes(30 << 20), asyncio.Event(), asyncio.Event()
+
+    async def pour(sink) -> int:
+        sink(data)
+        has_come.set()
+        await may_end.wait()
+        return len(data)
+
+    buffer, told = Buffer(disk / "buffer", 60 << 20, EventLog(None, ""), lambda _: None), []
+    async with started(disk) as area:
+        await buffer.open()
+        buffer.set_share(60 << 20)
+        first = asyncio.create_task(
+            buffer.receive(Copy(1, 1, len(data), 0), zlib.adler32(data), pour)
+        )
+        await has_come.wait()
+        await Space(disk / "buffer", buffer, area, told.append).measure()
+        may_end.set()
+        await first
+        await buffer.receive(Copy(2, 2, len(data), 0), zlib.adler32(data), pour)
+        await buffer.close()
+    assert not told

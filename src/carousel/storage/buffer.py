@@ -133,6 +133,11 @@ class Buffer:
     def written_bytes(self) -> int:
         return self.used_bytes - self._arriving_bytes
 
+    @property
+    def arriving_paths(self) -> list[str]:
+        large = (it for it in self._entries.values() if it.size > SMALL_BYTES)
+        return [self._prefix + it.name for it in large if it.unwritten]
+
     def set_share(self, share_bytes: int) -> None:
         self._share_bytes = min(share_bytes, self.most_bytes)
         self._drop_mirrors(self.used_bytes - self._share_bytes)

@@ -50,9 +50,9 @@ class Space:
 
     async def measure(self) -> None:
         """A disk that gives errors fails the callers' probes, which tells more."""
-        before = self._holdings()
+        before, arriving = self._holdings(), self._buffer.arriving_paths
         with contextlib.suppress(OSError):
-            for_buffer, for_outputs, shared = await asyncio.to_thread(self._look)
+            for_buffer, for_outputs, shared = await asyncio.to_thread(self._look, arriving)
             staged_bytes, staged_files, stored_bytes = map(min, before, self._holdings())
             if self._buffer.is_on_own_disk:
                 room = _Room(for_buffer.bytes + staged_bytes, for_buffer.files + staged_files)
@@ -80,13 +80,24 @@ class Space:
             self._send(news)
             self._told = news
 
-    def _look(self) -> tuple[_Room, _Room, bool]:
+    def _look(self, arriving: list[str]) -> tuple[_Room, _Room, bool]:
+        """The buffer books an arriving copy in full, so what has come of it counts as free."""
+        before = list(map(_taken_bytes, arriving))
         for_buffer, for_outputs = map(_free, self._folders)
+        came_bytes = sum(map(min, before, map(_taken_bytes, arriving)))
+        for_buffer = _Room(for_buffer.bytes + came_bytes, for_buffer.files)
         if for_outputs.bytes > LAST_FREE_BYTES:
             with contextlib.suppress(OSError):
                 self._outputs.layout.keep_ballast()
         devices = {os.stat(folder).st_dev for folder in self._folders}
         return for_buffer, for_outputs, len(devices) == 1
+
+
+def _taken_bytes(path: str) -> int:
+    with contextlib.suppress(OSError):
+        found = os.stat(path)
+        return min(512 * found.st_blocks, found.st_size)
+    return 0
 
 
 def _free(folder: Path) -> _Room:
