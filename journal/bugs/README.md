@@ -1318,6 +1318,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [lanes-slow-healthy-campaigns](lanes-slow-healthy-campaigns.md) | The lanes slow healthy campaigns |
 | [idle-simulation-wakes-for-mirrors](idle-simulation-wakes-for-mirrors.md) | An idle simulation woke for mirrors without end |
 | [watchdog-blames-a-crowd](watchdog-blames-a-crowd.md) | The watchdog took a crowd for one long turn |
+| [long-plan-splits-a-submit](long-plan-splits-a-submit.md) | Campaigns of one `submit` started apart, if their plan took over a minute |
 | [cancel-after-result-spoils-a-reduction](cancel-after-result-spoils-a-reduction.md) | `cancel()` spoiled the result of a finished reduction |
 | [open-finds-of-an-operator](open-finds-of-an-operator.md) | Four finds about drains, the cap and a moved leader (open) |
 | [order-after-a-silence-freezes-the-node](order-after-a-silence-freezes-the-node.md) | An order after a silence froze the storage node |

@@ -61,6 +61,9 @@ class Obliging:
     def quota_left(self, campaign):
         return float("inf")
 
+    def is_being_weighed(self, campaign):
+        return False
+
     def crowded_out(self, campaign):
         return False
 

@@ -117,6 +117,9 @@ class Scheduling(Part, Protocol):
     def quota_left(self, campaign: Campaign) -> float:
         """Return how many more bytes of outputs the campaign's group may commit."""
 
+    def is_being_weighed(self, campaign: int) -> bool:
+        """Whether a job is running, and a queued campaign has yet to hear if it fits."""
+
     def crowded_out(self, campaign: int) -> bool:
         """Whether a queued campaign would not fit beside the others once the buffer had drained."""
 

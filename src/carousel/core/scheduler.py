@@ -205,6 +205,10 @@ class Scheduler(Observed):
     def quota_left(self, campaign: Campaign) -> float:
         return self.group_room.quota_left(campaign)
 
+    def is_being_weighed(self, campaign: int) -> bool:
+        has_job = self.admissions.indexing or self.replanner.busy
+        return has_job and self.admissions.is_undecided(self.queues.all[campaign])
+
     def crowded_out(self, campaign: int) -> bool:
         queue = self.queues.all[campaign]
         by_plan = campaign in self.replanner.crowded_out or campaign in self.replanner.behind_paused

@@ -172,6 +172,9 @@ class Baseline:
     def quota_left(self, campaign: Campaign) -> float:
         return float("inf")
 
+    def is_being_weighed(self, campaign: int) -> bool:
+        return False
+
     def crowded_out(self, campaign: int) -> bool:
         return False
 

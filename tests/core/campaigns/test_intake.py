@@ -70,6 +70,15 @@ def test_a_request_releases_no_file_while_a_campaign_submitted_with_it_waits_for
     assert set(site.reads.values()) == {1}
 
 
+def test_campaigns_start_together_however_long_their_plan_takes():
+    site = Site(tidy(40), shares=(30, 30, 30), planning_s=500)
+    pairs = site.candidate("pairs", groups(range(40), 2))
+    site.submit_together(site.candidate("plain", each(range(40)), 1), pairs)
+    assert "queued" not in pairs.outcome.message
+    site.finish()
+    assert set(site.reads.values()) == {1}
+
+
 def test_one_that_is_queued_for_room_does_not_hold_back_those_submitted_with_it():
     site = Site(tidy(64), shares=(12,))
     columns = site.candidate("columns", [list(range(column, 64, 8)) for column in range(8)])

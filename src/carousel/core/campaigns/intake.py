@@ -289,9 +289,12 @@ class Intake:
                     self._context.wake(self._context.now)
 
     def _may_start_in_time(self, waiter: _Waiter, campaign: Campaign) -> bool:
-        """While a fence holds things up, the time does not run."""
+        """While a fence holds things up, the time does not run. Nor does it while the leader works
+        out the plan of one of several, since the others would then release files that it reads.
+        """
         context = self._context
-        if any(wait.fence for node in context.nodes for wait in node.waits.values()):
+        is_weighed = len(waiter.outcomes) > 1 and self._scheduler.is_being_weighed(campaign.id)
+        if is_weighed or any(wait.fence for node in context.nodes for wait in node.waits.values()):
             waiter.until = context.now + context.durations.start_wait_s
         return context.now < waiter.until and not self._scheduler.crowded_out(campaign.id)
 
