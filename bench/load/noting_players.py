@@ -137,7 +137,8 @@ async def main(args: argparse.Namespace) -> None:
     site, notes = Site(args.cluster), dict(NOTES)
     gc.disable()
     if args.role == "tape":
-        player = players.Tape(site, np.load(args.cluster / "positions.npy", "r"))
+        positions = np.load(args.cluster / "positions.npy", "r")
+        player = players.Tape(site, positions, players.LEAST_LINGER_S)
     else:
         player = players.Workers(site, args.first, args.slots, args.task_s, args.seed)
         notes |= {"acknowledged": player.acknowledged, "begun": player.begun}

@@ -115,7 +115,7 @@ class Node:
                 self.link.send(s.OutputsChecked(message.token, []))
             case s.ListCopies():
                 self.flush()
-                copies = self.staged().tobytes()
+                copies = listing.without_editions(self.staged()).tobytes()
                 self.link.send(s.CopyListing(message.token, copies, [], [], self.held_bytes))
             case s.ListOutputs():
                 self.link.send(s.OutputListing(message.token, [], [], []))
