@@ -171,6 +171,45 @@ This is the first table's scenario, with the steering as it was when [batches](s
 
 The drives read at 98.5% of their rate over the whole run, so the schedule has little left to gain.
 
+## Helix as real productions are
+
+`bench/real_helix.py` gives each task of `reco` its raw file, the calibration of its run, and one of 100 files of conditions. `calib` reads the calibrations too, and 5,000 requests come in ten weeks.
+The simulator has no steps and no delivery. So `bench/real_catalog.py` runs the same productions on three real coordinators, with TLS, 1,000 played workers and 20,000 slots.
+There, each output of `reco` is delivered, merged in tens and removed. A reduction sums the merged outputs, and a second one is submitted late. Three requests come a second, and the leader is killed once.
+All runs of this section shared 32 cores with a load of 40 to 80, so their CPU times are about twice a quiet machine's, and their wall times more.
+
+### The schedule, at `3ad118a1`
+
+| simulated, seed 7201 | a tenth of the archive, with files of 2 GB |
+| --- | --- |
+| size | 4 PB, 2 million files, 2.9 million tasks, 500 requests |
+| took; the limit, days | 7.17; 6.67 |
+| took / limit | **1.07** |
+| drives had finished: half, 90%, last | 6.91, 6.92, 6.92 |
+| tasks of `reco` had committed: the same | 3.49, 6.26, 7.17 |
+| drives: reading; reading again; mounting; moving; waiting | 95.6; 0.2; 3.0; 1.0; 0.1% |
+| mounts, for each cartridge | 4.3 |
+| slots: in attempts that won; that lost; without a task | 77; 2; 21% |
+| the buffer: mean; peak | 12; 24% |
+| a request: typical; slowest 1%, minutes | 11.6; 20.2 |
+
+Half of the loss is the last 0.25 days, in which the last tasks run and are retried. That does not grow with the archive.
+The run with 20 million files took 100 CPU-seconds for each simulated day, and was stopped on day 6. `reco` then had 1.61 million commits, of the 1.80 that the drives allow. The buffer had risen to 42%, and there were 350 mounts a day.
+
+### The catalog, at `35bca84f`
+
+| 20 million files, 29 million tasks | |
+| --- | --- |
+| `inventory add` | 45 s |
+| from `submit`: until it was recorded; answered; `reco` was active; its first commit | 139; 196; 225; 268 s |
+| commits a second, then | about 2,000 |
+| no read after the leader was killed | **110 s** |
+| the leader's memory: steady; while it plans | 6.3; 14.9 GB |
+| its longest turn | 0.6 CPU-s |
+
+The leader was the limit, and slots were mostly without a task. Half of its loop went to the steering, and most of that to opening tasks one at a time.
+The run also found that [a long plan split a `submit`](bugs/long-plan-splits-a-submit.md).
+
 ## The questions that needed separate machines
 
 One machine cannot carry 7 GB/s through three hops, and has no slow node, slow link or long tail.
