@@ -21,6 +21,11 @@ A task list stores how many inputs of each task are its own, unless each has one
 
 **Cost.** Two bytes a task, for grouped tasks and task tables with `shared`.
 
-**Limit.** An earlier release stored only the most own inputs of any task. In such a campaign's remainder, a task with fewer has some of its shared rows unmarked.
+**Campaigns of an earlier release.** They store only the fewest and the most own inputs of any task. The marks first began after the most, so a third tester got the old calibration into a short last group.
+Each task has at least as many shared files as the shortest task, which has the fewest own inputs. An open campaign stores its `shared`. Those last rows are now marked.
+To mark all rows after the fewest was rejected: the error's remedy would have had users delete their own inputs.
+
+**Open.** In such a campaign, a task of middling size has some rows unmarked if each file brings a shared file of its own. A campaign of 0.5.0 stores no counts, and gets no marks.
+Nor has a remainder that an earlier release wrote. That file is, byte for byte, a user's table whose tasks each read two files of their own, and such a table with `shared` is sound. So `submit` cannot refuse it.
 
 **Tests.** `tests/cli/test_campaigns_remainders.py`, and `tests/inputs/test_resolve_remainders.py`.

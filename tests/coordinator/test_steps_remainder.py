@@ -2,9 +2,10 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from carousel.coordinator import steps
-from carousel.coordinator.manifest import Books
+from carousel.coordinator.manifest import Books, own_inputs
 from carousel.core.catalog import records as r
 from carousel.protocol.arity import Arity
 from tests.support.expected_failures import known
@@ -35,8 +36,25 @@ async def test_it_has_one_that_no_node_has_unless_that_was_delivered(delivered):
     assert (await steps.remainder(site.catalog, merge)).sum() == (not delivered)
 
 
-@known("journal/bugs/remainder-keeps-the-old-calibration.md")
-def test_uneven_tasks_of_an_earlier_release_have_their_shared_file_marked():
-    (site := Works(4)).head("reco", [[0, 1, 3], [2, 3]])
-    (reco := site.catalog.campaign("reco")).facts.declared.arity = Arity(1, 2, followed=True)
-    assert Books.of(site.catalog, reco, set()).own_inputs.tolist() == [2, 1]
+@pytest.mark.parametrize(
+    ("inputs", "arity", "shared", "own"),
+    [
+        ([[0, 1, 8, 9], [2, 8, 9]], Arity(1, 2), None, [2, 1]),
+        ([[0, 1, 2, 9], [3, 4, 9]], Arity(2, 3), None, [3, 2]),
+        ([[0, 1, 2, 9], [3, 4, 9]], Arity(1, 1_000), ["/cal"], [3, 2]),
+        pytest.param(
+            *([[0, 1, 2, 10, 11, 12], [3, 4, 13, 14], [5, 15]], Arity(1, 3), None, [3, 2, 1]),
+            marks=known("journal/bugs/remainder-keeps-the-old-calibration.md"),
+        ),
+    ],
+    ids=["table", "groups", "open", "a shared file for each file"],
+)
+def test_uneven_tasks_of_an_earlier_release_have_their_shared_files_marked(
+    inputs, arity, shared, own
+):
+    (site := Works(16)).head("reco", inputs)
+    declared = (reco := site.catalog.campaign("reco")).facts.declared
+    declared.arity = replace(arity, followed=True)
+    declared.patterns = shared and r.Patterns("files", ["*"], None, None, shared, False)
+    books = Books.of(site.catalog, reco, set())
+    assert own_inputs(books, reco.tasks, np.arange(len(own))).tolist() == own

@@ -9,6 +9,7 @@ from carousel.inputs import campaign
 from carousel.inputs.resolve import resolve
 from tests.support import campaign_files
 from tests.support.campaign_files import TOP, archive
+from tests.support.expected_failures import known
 
 saved = campaign_files.saved
 SHARED = 'shared = ["/raw/bias", "{input_dir}/flat", "{input_dir}/{input_stem}.hdr"]'
@@ -77,3 +78,11 @@ def test_marked_rows_stay_marked_unless_shared_leaves_one_out(saved, shared):
 def test_a_marked_row_that_shared_does_not_name_is_refused(saved, entry, lacking):
     with pytest.raises(BadInput, match="marks this as a shared file"):
         marked(saved, SHARED.replace(entry, ""), lacking)
+
+
+@known("journal/bugs/remainder-keeps-the-old-calibration.md")
+def test_no_old_shared_file_stays_from_a_remainder_that_an_earlier_release_wrote(saved):
+    saved("in.csv", "task,file\nt,/a\nt,/v1\n")
+    chosen = campaign.read(saved("c.toml", f'{TOP}[inputs]\ntasks = "in.csv"\nshared = "/v2"'))[1]
+    held = archive([(name, "T1", 10, "raw", -1) for name in ("/a", "/v1", "/v2")])
+    assert resolve(chosen, held, False).tasks["files"].to_pylist() == [[0, 2]]

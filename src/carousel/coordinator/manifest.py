@@ -50,7 +50,8 @@ class Books:
     datasets: tuple[list[str], NDArray[np.int32]] | None = None  # the names, and each row's number
     folders: Folders | None = None
     root_tasks: TaskBatch | None = None  # of a redo, if they have columns, which its own list lacks
-    own_inputs: NDArray[np.int16] | None = None  # by key, if its tasks list shared files
+    arity: Arity = field(default_factory=Arity)
+    least_shared: int = 0  # files of each task, if its list may lack a task with the fewest inputs
 
     @classmethod
     def of(cls, catalog: Catalog, campaign: Campaign, doubted: set[int]) -> "Books":
@@ -62,9 +63,8 @@ class Books:
         held = (rows := campaign.held())[campaign.state[rows] == TaskState.SUPERSEDED]
         flags[held[kept(campaign, held)]] &= ~np.uint16(TaskFlag.DROPPED | TaskFlag.DELETED)
         arity = campaign.root.facts.declared.arity or Arity()
-        own = (root_tasks := campaign.root.longest).own
-        if own is None and arity.followed:
-            own = np.broadcast_to(np.int16(arity.most), campaign.root.listed)
+        listed, declared = campaign.root.longest, campaign.root.facts.declared
+        has_more = listed.columns or listed.datasets or listed.own is not None or arity.followed
         return cls(
             campaign.id,
             campaign.facts.phase == Phase.CANCELLED,
@@ -83,10 +83,11 @@ class Books:
             ],
             Lineage.of(campaign.step) if campaign.step else None,
             folders=arity.folders,
-            root_tasks=root_tasks
-            if is_redo and (root_tasks.columns or root_tasks.datasets)
-            else None,
-            own_inputs=own,
+            root_tasks=listed if is_redo and has_more else None,
+            arity=arity,
+            least_shared=len(set(declared.patterns.shared))
+            if declared.patterns
+            else int(declared.sample),
         )
 
     def of_only(self, rows: dict[int, NDArray[np.bool_]]) -> "Books":
@@ -226,9 +227,23 @@ def _with_its_columns(
     for name, cells in root.columns.items():
         if name != DATASET:
             page = page.append_column(FIELD + name, cells.array(keys))
-    if books.own_inputs is not None:
-        page = page.append_column(OWN, pa.array(books.own_inputs[keys]))
-    return page
+    own = own_inputs(books, root, keys)
+    return page if own is None else page.append_column(OWN, pa.array(own, pa.int16()))
+
+
+def own_inputs(books: Books, root: TaskBatch, keys: NDArray[np.int32]) -> NDArray[np.int16] | None:
+    """Count each task's inputs before its shared files, if it lists any.
+
+    A list of an earlier release does not say. Its tasks have at least as many shared files as the
+    shortest, so they get a count that marks no file of their own.
+    """
+    if root.own is not None:
+        return np.asarray(root.own[keys])
+    if not books.arity.followed:
+        return None
+    counts = np.diff(root.offsets[:])
+    shared = books.least_shared or int(counts.min()) - books.arity.fewest
+    return np.asarray(np.clip(counts[keys] - shared, 1, books.arity.most), np.int16)
 
 
 def _tasks(
