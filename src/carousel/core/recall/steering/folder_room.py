@@ -6,11 +6,12 @@ import numpy as np
 
 from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.needs import Need, Refusal
-from carousel.core.recall.steering.room import Room, Welcome
+from carousel.core.recall.steering.remembering_room import RememberingRoom
+from carousel.core.recall.steering.room import Welcome
 from carousel.protocol.commands import MAX_INPUTS_PER_TASK
 
 
-class FolderRoom(Room):
+class FolderRoom(RememberingRoom):
     def try_open(
         self, need: Need, task: int, sponsor: Need, welcome: Welcome, frees: bool = False
     ) -> Refusal | None:
