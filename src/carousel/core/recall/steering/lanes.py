@@ -239,8 +239,12 @@ class Lanes:
         return lane.chain is need
 
     def is_only_early(self, need: Need, task: int, new: list[int], free_bytes: int) -> bool:
-        """Return whether only the room that is kept for the chain's earlier tasks is in the way."""
-        first = first_of(need) if need.queue.id in self._chains else None
+        """Return whether only the room that is kept for the chain's earlier tasks is in the way.
+
+        If that is little, a sweep does better to wait for room than to give way to those tasks.
+        """
+        is_ample = self._book.of(need).unused_bytes > self.door_bytes
+        first = first_of(need) if is_ample and need.queue.id in self._chains else None
         fits = sum(map(self._files.size.item, new)) <= self.left_for(need, free_bytes)
         return fits and bool(first and first[1] != task)
 
