@@ -5,7 +5,7 @@ from random import Random
 
 import numpy as np
 
-from carousel.core.plan import proposals
+from carousel.core.plan import proof, proposals
 from carousel.core.plan.joins import Joins
 from carousel.core.plan.proof import shortfall
 from tests.support.scheduler import FILE_BYTES, groups, inventory, tidy
@@ -52,6 +52,13 @@ def test_a_campaign_whose_shared_files_fit_at_once_costs_one_proof_in_all(monkey
     none = replace(whole, wants=[])
     assert proposals.propose(none, whole.wants, whole.shares, whole.on_disk).plan.certified
     assert len(made) == 1
+
+
+def test_the_review_stops_at_the_first_order_that_fits(monkeypatch):
+    tried, fit = [], proof.fit_by_turn
+    monkeypatch.setattr(proof, "fit_by_turn", lambda *all: tried.append(1) or fit(*all))
+    chain = demand(tidy(400), [[[n, n + 1] for n in range(399)]], [4])
+    assert proposals.refusal("reco", chain, str) is None and len(tried) == 1
 
 
 def test_what_the_review_passes_without_a_proof_has_one():

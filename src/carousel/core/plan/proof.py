@@ -90,11 +90,14 @@ def shortfall(demand: Demand) -> int | None:
     """The room needed, gaps included, if the demand is not sure of a plan whenever it is asked."""
     if not has_joins(demand):
         return None
-    joins = Joins(demand)
-    fallback = find_fallback(demand, joins)
-    if fallback and fallback.splits == demand.splits:
-        return None
-    return _least_need_bytes(joins, demand.splits)
+    joins, needs = Joins(demand), list[int]()
+    for turn in joins.fixed_orders():  # any will do, and the later ones cost the most
+        need_bytes, holds = fit_by_turn(joins, turn, demand.splits)
+        if holds:
+            return None
+        needs.append(int(need_bytes.max()))
+    fallback = find_fallback(demand, joins) if demand.last else None
+    return None if fallback and fallback.splits == demand.splits else min(needs)
 
 
 def least_buffer_bytes(demand: Demand) -> int:
