@@ -63,6 +63,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [full-size](full-size.md) | a coordinator with 20 million files |
 | [a-loop-that-was-missed](a-loop-that-was-missed.md) | a watchdog for long turns, and setting aside a campaign that ends two terms |
 | [bounded-turns](bounded-turns.md) | one allowance for a turn of the leader, and the test that no turn grows |
+| [first-commit](first-commit.md) | from `submit` to the first commit of 20 million tasks with shared files, and a failover beside 10,000 campaigns |
 | [finding-names](finding-names.md) | finding 20 million names among 20 million |
 | [abandoned-requests](abandoned-requests.md) | dropping bulk requests whose callers have left |
 | [overloaded-nodes](overloaded-nodes.md) | a storage node that is late must not get more to do |
