@@ -8,7 +8,7 @@ One machine showed the causes at a hundredth of the size. It cannot show what th
 ## The rig on one machine
 
 `python -m bench.timing local` runs the real programs with sizes and rates divided by 100: 12 drives, and 40 storage nodes in network namespaces, whose links take 96 to 224 MB/s at full scale.
-It gave 80% where the machines had given 80 to 90, and it met three of the four causes before any machine was rented.
+It gave 80% where the machines had given 80 to 90, and it showed the first two causes below before any machine was rented.
 
 Our first rig limited all traffic into each node, and the job nearly stopped. Probes have 16 and 128 KB whatever the files' size, and so filled the links. Only the tape server's bytes are limited now.
 
@@ -73,7 +73,7 @@ The simulator's files arrive at once, so it sends no such report and none of its
 | outputs read back, and right | all | all | all |
 
 The kills came between 171 and 174 s. The limit is the bytes over 24 drives, and one mount.
-The last run's kill cost one read. In the second it cost about five, or 0.04 GB/s, so another run could end just under 6.9. Files in transit at the span's ends move the figure by about as much.
+The last run's kill cost one read. In the second it cost about four, or 0.05 GB/s, so another run could end just under 6.9. Files in transit at the ends of the span move the figure by about as much.
 
 The rest of the whole run's 79 s are its ends. One drive began 29 s late for the calibrations, cartridges differ in length, and the last file needed 37 s to arrive and be read.
 Nine of the eleven failed attempts found a worker's scratch of 10 GB full, and two met the killed node. A worker with a full scratch also logs that its cache has lost a calibration, and fetches that again. We did not look into it.
