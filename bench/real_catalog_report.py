@@ -162,6 +162,8 @@ def show_phases(record: Record, slots: int) -> float:
     gaps = np.flatnonzero(np.diff(times) > 1)
     said = ", ".join(f"{times[it + 1] - times[it]:.1f} s at {times[it]:.0f}" for it in gaps[:8])
     print(f"The leader was killed at {killed_s:.0f} s. Gaps in all commits: {said}.")
+    longest_s = record.commits("reco")["at"].sort().diff().max()
+    print(f"The longest in those of `reco` was {longest_s:.1f} s.")
     looks = pl.DataFrame(record.events["status"]).filter(col("at") < began + most_s)
     print(f"Leaders: {looks['leader'].rle().struct['value'].to_list()}, at most", end=" ")
     print(f"{looks['gb'].max()} GB. Attempts: {len(record.notes('begun')):,}.")
