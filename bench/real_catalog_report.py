@@ -44,6 +44,8 @@ class Record:
         paths = folder.glob("manifests/*.parquet")
         self.books = {it.stem: pl.read_parquet(it).cast(pl.Int64) for it in paths}
         self.heard = self.notes("acknowledged").with_columns(ended=col("at") - col("wait") / 1e6)
+        starts = self.notes("begun").group_by("task_id", made_by_id="campaign")
+        self.starts = starts.agg(begun=col("at").max())
         self.has_ended = self.events["end"][0]["has_ended"]
 
     def notes(self, kind: str) -> pl.DataFrame:
@@ -54,8 +56,11 @@ class Record:
         return notes.with_columns(col("^at$") / 1e6 - self.began)
 
     def commits(self, *names: str) -> pl.DataFrame:
+        """Of a task whose worker was stopped before the verdict, only the start is known."""
         books = pl.concat([self.books[name] for name in names])
-        return books.join(self.heard.drop("task_id"), on="attempt", how="left")
+        books = books.join(self.heard.drop("task_id"), on="attempt", how="left")
+        books = books.join(self.starts, on=["made_by_id", "task_id"], how="left")
+        return books.with_columns(col("ended").fill_null(col("begun")))
 
 
 def _lacking(rows: pl.DataFrame, among: pl.DataFrame, *on: str) -> int:
@@ -120,11 +125,11 @@ def check_steps(record: Record) -> dict[str, int]:
 
 def check(record: Record) -> dict[str, int]:
     heard, books = record.heard, pl.concat(record.books.values())
-    asked = record.events["request"]
+    undone = sum(len(record.books[it["name"]]) != it["files"] for it in record.events["request"])
     return {
         "acknowledged twice": heard.height - heard.n_unique(["campaign", "task_id"]),
         "acknowledged, and not in a manifest": _lacking(heard, books, "attempt", "task_id"),
-        "requests not done": sum(len(record.books[it["name"]]) != it["files"] for it in asked),
+        "requests not done": record.has_ended * undone,
         "problems of `audit`": len(record.events["audit"][0]["problems"]),
         **check_tape(record),
         **check_steps(record),
@@ -153,7 +158,7 @@ def show_phases(record: Record, slots: int) -> float:
         "a commit's wait": heard["wait"] / 1e6,
         "`status`": [it["at"] - it["began"] for it in record.events["status"]],
         f"`submit` of {len(asked):,} requests": [it["at"] - it["began"] for it in asked],
-        "until their last commit": [
+        f"the last commit of {len(served):,} of them": [
             ends[book["made_by_id"][0]] + began - it["began"] for it, book in served
         ],
     }
@@ -167,8 +172,7 @@ def show_phases(record: Record, slots: int) -> float:
     looks = pl.DataFrame(record.events["status"]).filter(col("at") < began + most_s)
     print(f"Leaders: {looks['leader'].rle().struct['value'].to_list()}, at most", end=" ")
     print(f"{looks['gb'].max()} GB. Attempts: {len(record.notes('begun')):,}.")
-    runs = record.notes("begun").group_by("campaign", "task_id").agg(begun=col("at").max())
-    runs = runs.join(heard, on=["campaign", "task_id"])
+    runs = record.commits(*record.books)
     run_s = (runs["ended"].clip(0, most_s) - runs["begun"].clip(0, most_s)).sum()
     print(f"Slots ran tasks for {run_s / slots / most_s:.0%} of the time. In the median,", end=" ")
     ready, staged_tb = looks["ready"].median(), looks["staged"].median() / 1e12
