@@ -195,14 +195,17 @@ async def test_a_late_file_does_not_pass_the_cap_while_other_work_goes_on(
     assert not admitted
 
 
-async def test_a_small_lost_file_gives_way_to_a_read_that_has_long_had_no_room(
+async def test_a_small_lost_file_gives_way_to_a_read_that_has_waited_while_smaller_ones_passed(
     tmp_path, monkeypatch
 ):
     monkeypatch.setattr(online_files, "RESERVED_S", 3_600)
     async with running(Rig(tmp_path)) as rig:
         lost = await late_file(rig, 100)
-        rig.list._reserved_at -= online_files.RESERVED_S
-        assert [lost, await rig.read(2, size=1_000)] == rig.listed()
+        large = str(tmp_path / "2")
+        assert not rig.list.admits([(large, Read(2, 2, 950, 1, "s1", "", 0))])
+        rig.list._waiting_since[large] -= online_files.RESERVED_S
+        small = await rig.read(3)
+        assert [lost, await rig.read(2, size=950), small] == rig.listed()
 
 
 async def test_no_recall_takes_the_room_of_a_file_whose_polls_work_again(tmp_path, monkeypatch):

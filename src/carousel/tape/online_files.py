@@ -151,8 +151,8 @@ class OnlineList:
         self._used_bytes = 0
         self._doubtful: set[_Entry] = set()  # their room is lent, but perhaps all polls failed
         self._reclaimed: set[_Entry] = set()  # of those, the ones that were not lost after all
-        self._reserved_at = -math.inf  # when a read was last let in
-        self._must_lend = False  # such files keep so much room that other work stops
+        self._waiting_since: dict[str, float] = {}  # by path: reads that have found no room
+        self._must_lend = False  # files that have not come keep so much room that work stops
         self._limit_bytes: int | None = None  # none unless this service is on duty
         self._term = 0  # rises when the leader's earlier answers lapse
         self._reload_at = 0.0
@@ -193,12 +193,9 @@ class OnlineList:
             )
             if is_outdated := bool(entry and entry.is_outdated_by(read)):
                 self.condemn(path)
-            if (
-                is_outdated
-                or (entry and entry.is_going)
-                or not is_open
-                or (more_bytes > 0 > left_bytes)
-            ):
+            if lacks_room := more_bytes > 0 > left_bytes:
+                self._waiting_since.setdefault(path, time.monotonic())
+            if is_outdated or (entry and entry.is_going) or not is_open or lacks_room:
                 self._is_starved.set()
                 break
             count += 1
@@ -234,7 +231,7 @@ class OnlineList:
         self._used_bytes += read.size - entry.size
         entry.row, entry.adler32, entry.path = row, read.adler32, path
         entry.readers += 1
-        self._reserved_at = time.monotonic()
+        self._waiting_since.pop(path, None)
 
     async def record(self, paths: Sequence[str], offline: Collection[str]) -> set[str]:
         """Durably list the `offline` ones among these files, and return those that may be recalled.
@@ -328,10 +325,7 @@ class OnlineList:
         if term != self._term:
             return None
         self._limit_bytes, now, staging = limit_bytes, time.monotonic(), self._site.staging()
-        is_stuck = self._was_starved and now >= self._reserved_at + RESERVED_S
-        self._must_lend = (
-            is_stuck or 2 * sum(it.size for it in asked if not it.has_come) > limit_bytes
-        )
+        self._weigh_late_files(limit_bytes)
         going = list[_Entry]()
         for (entry, row), need in zip(asked.items(), needs, strict=True):
             if entry.row is not row or not entry.is_idle or entry.key not in self._entries:
@@ -345,6 +339,15 @@ class OnlineList:
         self._let_go(going, tasks, term)
         changed, self._changed = self._changed, []
         return await self._store(changed)
+
+    def _weigh_late_files(self, limit_bytes: int) -> None:
+        """Decide whether files that have not come may keep their room, which holds the cap."""
+        late = [it.size for it in self._entries.values() if not (it.has_come or it.readers)]
+        if not late:
+            self._waiting_since.clear()
+        since = min(self._waiting_since.values(), default=math.inf)
+        is_stuck = self._was_starved and time.monotonic() >= since + RESERVED_S
+        self._must_lend = is_stuck or 2 * sum(late) > limit_bytes
 
     def _let_go(self, going: list[_Entry], tasks: asyncio.TaskGroup, term: int) -> None:
         """Files wait for a free place in their lane, so a slow site gets few and large calls."""
