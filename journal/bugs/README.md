@@ -19,6 +19,7 @@ Names that begin with `r` and a number were known from earlier entries.
 | [stakes-fill-the-buffer](stakes-fill-the-buffer.md) | Requests for the files of a chain of tasks can wait for days. The crawl of the whole site is cured by a ceiling on stakes |
 | [r18-forecasts-are-early](r18-forecasts-are-early.md) | Forecasts can be far too early |
 | [r19-why-misses](r19-why-misses.md) | `why` sometimes omits the remedy that helps, or names one that does not |
+| [order-for-an-outage-stays](order-for-an-outage-stays.md) | An order that was made for an outage stayed, and filled the buffer |
 | [r20-paused-campaign-stops-sharer](r20-paused-campaign-stops-sharer.md) | A paused campaign stops a healthy one that shares its inputs |
 | [r21-newcomer-waits](r21-newcomer-waits.md) | An urgent newcomer waits for most of an older campaign whose half-read tasks keep the buffer full |
 | [r24-power-cut-needs-operator](r24-power-cut-needs-operator.md) | With three witnesses, a power cut that one coordinator and one witness do not survive needs an operator |
