@@ -30,10 +30,14 @@ Each figure is one run in the simulator, with no violation. *Before* is 3ad118a1
 | `seismic` 811 | days; mounts | 5.19; 1,687 | 5.81; 2,544 | 5.17; 1,680 |
 | Twelve sick campaigns | time over one pass | under 1.1 | 5.0 | under 1.1 |
 | `scattered` with 100,000 files and 1,200 cartridges, seeds 1 and 2 | days | not run | 14.23, 14.19 | 14.30, 14.04 |
+| `scattered` in full, 8101 | days | 77.4 | 79.2 | **79.6** |
 
 Site 1044 takes 1.093 against its test's limit of 1.10, so little is to spare.
 The chains' cure and the 3/16 alone gave 1.035 on site 1167 and 5.21 days on `seismic`. With all but the 3/16, site 1044 takes 1.112.
 Three fresh sites, which were among the worst against 0.5.0, went from 16.5 to 14.8 days (6110), from 32.9 to 31.2 (6104), and from 33.8 to 33.4 (6117). 0.5.0 takes 14.5, 27.2 and 23.9. What is left there was not traced.
+
+Three other fresh sites got worse. Site 6108 went from 24.6 days to **135.6**, through [an older fault that it had missed by luck](bugs/wide-order-outlasts-its-block.md).
+Site 6107 went from 42.8 to 45.2 days. Site 6102 did not end within 600 CPU-seconds, where it had taken 193. Those two runs came before the second item under *What failed* was mended, and were not traced.
 
 ## What failed, and wrong guesses
 
