@@ -74,6 +74,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [separate-machines](separate-machines.md) | a thousand workers on separate machines |
 | [many-campaigns](many-campaigns.md) | small submits, checkpoints in volumes, a paged `status`, and what ended campaigns cost. Its dormant campaigns are **Replaced** by [sealing](sealing.md) |
 | [cost-of-a-commit](cost-of-a-commit.md) | why the commit rate fell in 0.4.0, a measure that repeats, and what won most of it back |
+| [commits-with-shared-inputs](commits-with-shared-inputs.md) | the commit rate with calibrations and a step: batches of linked tasks, remembered refusals, and late reductions |
 | [sealing](sealing.md) | ended campaigns on a scratch file, behind the same objects. Its search for the leader's lost slack is **Replaced** by [cost-of-a-commit](cost-of-a-commit.md) |
 | [cheap-requests](cheap-requests.md) | the appends that a submit waits for, stalls at 200 million files, and what history cost a leader |
 | [the-page-in-a-crowd](the-page-in-a-crowd.md) | search, groups and failures on the page; a request's expected wait; `why` among 10,000 |

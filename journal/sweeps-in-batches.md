@@ -77,7 +77,7 @@ The profile is flat: no function has over 5% of it.
 - `perf` puts 36% of the time in the interpreter's loop, and the rest in making, finding and freeing objects. So compiling the modules could gain 1.5 times at most. More needs attempts and results in columns, on the wire too.
 - Helix needs 5 tasks a second, which is a 3,000th of a core. So this cost limits simulations and sites with tiny tasks, and not Helix.
 
-**Linked tasks still go one by one.** In `joined` the steering has 55% of the time, which is about 90 µs a file. Opening a task makes pins, and the next task's answer depends on those pins, so one question cannot stand for a batch.
+**Linked tasks still go one by one.** ([Those with shared inputs no longer do](commits-with-shared-inputs.md).) In `joined` the steering has 55% of the time, which is about 90 µs a file. Opening a task makes pins, and the next task's answer depends on those pins, so one question cannot stand for a batch.
 
 **Small batches gain little.** On a site with requests, a drive's order is topped up by about ten files at a time, and a file then costs 60 to 70 µs.
 
