@@ -37,7 +37,7 @@ The chains' cure and the 3/16 alone gave 1.035 on site 1167 and 5.21 days on `se
 Three fresh sites, which were among the worst against 0.5.0, went from 16.5 to 14.8 days (6110), from 32.9 to 31.2 (6104), and from 33.8 to 33.4 (6117). 0.5.0 takes 14.5, 27.2 and 23.9. What is left there was not traced.
 
 Three other fresh sites got worse. Site 6108 went from 24.6 days to **135.6**, through [an older fault that it had missed by luck](bugs/wide-order-outlasts-its-block.md).
-Site 6107 went from 42.8 to 45.2 days. Site 6102 did not end within 600 CPU-seconds, where it had taken 193. Those two runs came before the second item under *What failed* was mended, and were not traced.
+Site 6107 went from 42.8 to 45.2 days. That was not traced. Site 6102 [nearly stops](bugs/slow-production-gets-no-room-beside-pins.md), probably through the change of the 3/16.
 
 ## What failed, and wrong guesses
 

@@ -1318,6 +1318,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [remainder-of-a-redo-loses-its-columns](remainder-of-a-redo-loses-its-columns.md) | The remainder of a redo lost its task table's columns |
 | [lanes-slow-healthy-campaigns](lanes-slow-healthy-campaigns.md) | The lanes slow healthy campaigns |
 | [wide-order-outlasts-its-block](wide-order-outlasts-its-block.md) | A wide order outlasts the block that it was made for (open) |
+| [slow-production-gets-no-room-beside-pins](slow-production-gets-no-room-beside-pins.md) | A slow production gets no room beside many pins (open) |
 | [idle-simulation-wakes-for-mirrors](idle-simulation-wakes-for-mirrors.md) | An idle simulation woke for mirrors without end |
 | [watchdog-blames-a-crowd](watchdog-blames-a-crowd.md) | The watchdog took a crowd for one long turn |
 | [long-plan-splits-a-submit](long-plan-splits-a-submit.md) | Campaigns of one `submit` started apart, if their plan took over a minute |

@@ -8,7 +8,7 @@ It stays in force when the pool is back. The limits on pins go by the line's wid
 The rule is older than the lanes. Before their change, the buffer was fuller when the pool went down, and the line did not give way. Probably the wide order could not be proven then. Undoing any one of the three changed budgets does not bring that back.
 
 **A cure, not yet taken.** [no_wide_orders.patch](../../bench/alternatives/no_wide_orders.patch) refuses an order that is over half of the cap and over eight times the old width. The site then takes 24.5 days.
-It passed the tests of sick sites and of the line beside a sharer, but not all of the scheduler's tests were run. It may make a campaign wait for a sick sharer where it now runs.
+It passed tests/core/recall, tests/core/plan and the trials of sick sites. The scheduler's other slow tests were not run. It may make a campaign wait for a sick sharer where it now runs.
 A better cure would go back to the narrow order when the block ends.
 
 **Test.** None yet. The command above shows it.
