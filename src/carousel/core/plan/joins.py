@@ -11,7 +11,7 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components, reverse_cuthill_mckee
 
 from carousel.core.catalog.records import unpack
-from carousel.core.plan.demand import Demand, Flags, Ints, dense_ids, middles, ranks
+from carousel.core.plan.demand import Demand, Flags, Ints, dense_ids, middles, ranks, sums
 from carousel.core.plan.kinds import Kinds, find_kinds
 from carousel.core.plan.layout import Layout
 from carousel.core.plan.repeats import repeated
@@ -19,6 +19,7 @@ from carousel.core.plan.repeats import repeated
 # A file is hot if it has this many times the readers of the typical file. Hot files tie
 # everything to everything, so they say nothing about which tasks belong together.
 HOT_FACTOR = 8
+NARROWER = 2 / 3  # of the order by ties: going lengthwise gives up ties, so it must need less
 
 
 class Joins:
@@ -111,7 +112,7 @@ class Joins:
         yield ranks(np.argsort(middle, kind="stable"))
         if self.hot.any():
             yield self._turns(self._by_hot_files())
-        yield self._turns(self._as_on_tape())
+        yield from map(self._turns, self._as_on_tape())
 
     def put_last(self) -> Flags:
         """By open task: it could not go on when the fixed order was last changed."""
@@ -134,7 +135,7 @@ class Joins:
         order: Ints = reverse_cuthill_mckee((links + links.T).tocsr(), True)
         return order[order < tasks]
 
-    def _as_on_tape(self) -> Ints:
+    def _as_on_tape(self) -> Iterator[Ints]:
         """As the files were first listed, so that no repack or correction changes the order."""
         (counts, inputs), files = self._declared, self.files
         size, cartridge = self.size.copy(), self.cartridge.copy()
@@ -145,8 +146,21 @@ class Joins:
             position[here] = old.position[there]
         nothing, cartridges = np.zeros(len(files), np.bool_), int(cartridge.max()) + 1
         layout = Layout(counts, inputs, size, cartridge, nothing, cartridges)
-        position = position[inputs] * layout.leads
-        return np.lexsort((np.maximum.reduceat(position, np.cumsum(counts) - counts), layout.turn))
+        position = np.maximum.reduceat(position[inputs] * layout.leads, np.cumsum(counts) - counts)
+        yield (by_ties := np.lexsort((position, layout.turns(layout.rank))))
+        lengthwise = np.lexsort((position, layout.turns(layout.lengthwise())))
+        if self._width(lengthwise, size) < NARROWER * self._width(by_ties, size):
+            yield lengthwise
+
+    def _width(self, order: Ints, size: Ints) -> int:
+        """Return the most that the declared tasks have on disk in this order."""
+        counts, inputs = self._declared
+        turn = repeated(ranks(order), counts)
+        since, until = np.full(len(size), len(order), turn.dtype), np.zeros(len(size), turn.dtype)
+        np.minimum.at(since, inputs, turn)
+        np.maximum.at(until, inputs, turn)
+        change = sums(since, size, len(order) + 1) - sums(until + 1, size, len(order) + 1)
+        return int(change.cumsum().max())
 
     def chains(self, linking: Flags) -> Ints:
         """For each open task, the number that it has in common with all those that a chain of

@@ -6,11 +6,14 @@ lie far from the rest.
 """
 
 from collections.abc import Sequence
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.sparse import coo_array
+from scipy.sparse.csgraph import connected_components, dijkstra
 
-from carousel.core.plan.demand import Flags, Floats, Ints, dense_ids, ranks, run_starts
+from carousel.core.plan.demand import Flags, Floats, Ints, dense_ids, distinct, ranks, run_starts
 from carousel.core.plan.kinds import Kinds
 from carousel.core.plan.repeats import repeated
 from carousel.protocol.tape import TRANCHE, TRANCHE_NAME
@@ -21,6 +24,7 @@ GOLDEN = (5**0.5 - 1) / 2
 MINOR_FACTOR = 8
 NEAR_RANKS = 8  # cartridges this close in the sweep are read at about the same time
 LEAST_TIES = 3  # tasks: fewer may span two cartridges by chance
+SMOOTHING, SMOOTHED_PAIRS = 100, 2**27  # rounds, and pairs of a file and a cartridge in all rounds
 
 
 def spread(count: int, names: Sequence[str] = ()) -> Floats:
@@ -75,7 +79,6 @@ class Layout:
         near = np.abs(self.rank[self._on] - self.rank[home]) <= NEAR_RANKS
         near |= np.isin(_pair(self._on, home, count), strong)
         self.leads: Flags = major & near & ~self._far[task]  # by edge
-        self.turn = self._turns(home)  # by task: the rank at which the drives come to it
 
     def _major(self) -> Flags:
         """A small file among large ones on its cartridge is no different from them."""
@@ -155,12 +158,29 @@ class Layout:
         ties = self._part[away] * self._times[self._task[away]]
         return ranks(_by_adjacency(edges, np.r_[ties, each], count))
 
-    def _turns(self, home: Ints) -> Ints:
-        turn = self.rank[self.home]
+    def lengthwise(self) -> Ints:
+        """Return ranks that go from one end of the work to the other.
+
+        `rank` grows outwards from anywhere. That suits a chain. Where the tasks' neighbourhoods
+        overlap in two directions, all the rim of what it has read stays on disk.
+        """
+        count, home = self._count, self.home[self._task]
+        away = self.leads & (self._on != home)
+        ties = away | (self._readers[self._inputs] > 1)
+        keys = self._inputs[ties].astype(np.int64) * count + home[ties]
+        keys = np.r_[keys, self._inputs[away].astype(np.int64) * count + self._on[away]]
+        file, cartridge = np.divmod(distinct(keys), count)
+        spans = np.bincount(file)[file] > 1
+        numbers, files = dense_ids(file[spans])
+        return _by_distance(numbers, cartridge[spans], self._size[files].astype(np.float64), count)
+
+    def turns(self, rank: Ints) -> Ints:
+        """Return for each task the rank at which the drives come to it."""
+        turn = rank[self.home]
         if self._far.any():
             near = ~self._far[self._task]
             first = np.full(len(self._size), self._count, np.int32)
-            np.minimum.at(first, self._inputs[near], self.rank[home[near]])
+            np.minimum.at(first, self._inputs[near], turn[self._task[near]])
             last = np.maximum.reduceat(first[self._inputs] * self.awaits, self._starts)
             turn = np.where(self._far, last, turn)
         return turn
@@ -197,3 +217,27 @@ def _by_adjacency(edges: tuple[Ints, Ints], weight: Floats, count: int) -> Ints:
         order[place] = taken = int(score.argmax())
         score[taken] = -np.inf
     return order
+
+
+def _by_distance(file: Ints, cartridge: Ints, size: Floats, count: int) -> Ints:
+    """Each `file` ties the cartridges that it is paired with. Rank those by how far they are from
+    two ends, and then draw each towards its neighbours, so that one stretch ends before the next.
+    """
+    nodes, spanned = count + len(size), np.bincount(file)
+    narrow = spanned[file] <= MINOR_FACTOR * np.median(spanned) if len(file) else file > 0
+    edges = cartridge[narrow], count + file[narrow]
+    graph = coo_array((np.ones(len(edges[0])), edges), (nodes, nodes)).tocsr()
+    part = connected_components(graph, directed=False)[1][:count]
+    before = hops = np.zeros(count)
+    for _ in range(3):  # from any cartridge, from the farthest, and from the farthest of that
+        order = np.lexsort((-hops, part))
+        ends = order[run_starts(part[order])]
+        before, hops = hops, dijkstra(graph, False, ends, unweighted=True, min_only=True)[:count]
+    place: NDArray[Any] = before - hops
+    file, cartridge = file[narrow], cartridge[narrow]
+    pull = (size / spanned)[file]
+    pull /= np.bincount(cartridge, pull)[cartridge]
+    for _ in range(min(SMOOTHING, SMOOTHED_PAIRS // (len(file) + 1))):
+        middle = np.bincount(file, place[cartridge], len(size)) / spanned
+        place = np.bincount(cartridge, pull * middle[file], count)
+    return ranks(np.lexsort((place, part)))
