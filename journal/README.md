@@ -299,6 +299,7 @@ the project began. Commit `84f9ff9` is the first whole version, and `25bf687` is
 | [tables-with-the-steering](tables-with-the-steering.md) | The manual's tables, with the steering |
 | [ways-out](ways-out.md) | Leases and fetches of many small outputs |
 | [steering-mounts](steering-mounts.md) | Where the steering lost to 0.5.0, and why |
+| [joins](joins.md) | Tasks that join files from different tapes: templates, meshes, small pools and strays |
 | [steering-under-mount-rules](steering-under-mount-rules.md) | The steering under a site's mount rules |
 | [folders](folders.md) | A folder as one input |
 | [the-table-of-the-scheduler](the-table-of-the-scheduler.md) | The scheduler against all its targets |

@@ -112,7 +112,7 @@ A line for each day showed the pins, the early reads and the visits by kind. All
 
 The guess of the last entry was (a) alone. It gains for ten days, and then loses more. So a trial of six days misleads here.
 All three together still take 850 mounts a day, which would be about 74 days. They change two limits of every site with linked tasks, and there was no time to try other workloads.
-So the scheduler stays as it is. [strays.patch](../bench/alternatives/strays.patch) has the last row, written again as a patch. The figures are from a prototype of it. A whole run with the patch, on seed 8101 and under the referee, took 74.48 days and 63,690 mounts.
+So the scheduler stays as it is. The last row was written again as a patch, which [later went in with changes](joins.md). The figures are from a prototype of it. A whole run with the patch, on seed 8101 and under the referee, took 74.48 days and 63,690 mounts.
 
 **A wrong guess** was that tasks had their homes on a stray's cartridge. For 2.0% of `reco`'s tasks, the home is far from the median input.
 [Moving such homes](../bench/alternatives/moved_homes.patch) left 1.8%, and the pins grew as before. Those tasks probably do consist mostly of strays.

@@ -19,7 +19,7 @@ from carousel.core.recall.steering.books import Books
 from carousel.core.recall.steering.needs import Need, Refusal
 from carousel.core.recall.steering.orders import Orders
 from carousel.core.recall.steering.reading import Reading, Turn
-from carousel.core.recall.steering.room import Room
+from carousel.core.recall.steering.room import FIRST_S, Room
 from carousel.core.recall.steering.routes import TRIES, Routes
 from carousel.core.recall.steering.scale import Scale
 from carousel.core.recall.steering.turns import Claim, Turns
@@ -30,6 +30,7 @@ from carousel.protocol.travel import leave_s, read_s, travel_s
 WAIT = 0.5  # of the drive time that a cut wastes: how long a visit waits to avoid the cut
 LEVEL = 6  # mounts: at the end, the least difference between two cartridges that is worth a cut
 NOTICE = 0.5  # of a visit's toll: so long before a drive runs dry, its next turn is chosen
+IDLE_TICKS = 36  # over which the drives' idleness is averaged
 MAX_CLAIMANTS = 256  # that are tried in one step
 FEW_PENDING = 64  # reads on order, whose moves are timed one by one
 
@@ -264,6 +265,7 @@ class Drives:
         mount.visit.group = owner.party.group
         if not turn.is_adopted:
             self._reading.read_early(turn)
+        self._turns.errands += not (turn.is_sweep or turn.is_quick)
         self._turns.count_turn(owner, owner.party, turn.is_quick, 1)
         if mount.visit.mounted and not turn.is_adopted:
             self._note_ready(mount, self._context.now + self._scale.toll_s / 8)
@@ -291,10 +293,13 @@ class Drives:
             self._turns.cut_part += (mount.is_cut - self._turns.cut_part) / 100
             for need in filter(None, turn.campaigns):
                 self._books.waiting_at(need, turn.cartridge)  # which drops a stop that is done
+        for need in turn.left_strays if turn.is_through else ():
+            self._routes.put_last(need, turn.cartridge)
         if turn.is_sweep and not turn.is_quick:
             self._routes.resume.pop(turn.cartridge, None)
             if not turn.is_through:
                 self._routes.resume[turn.cartridge] = turn.start
+        self._turns.errands -= not (turn.is_sweep or turn.is_quick)
         self._turns.count_turn(turn.owner, turn.party, turn.is_quick, -1)
 
     def _unpark(self, mount: Mount) -> None:
@@ -353,7 +358,8 @@ class Drives:
         if mount.ready_at == math.inf:
             self._note_ready(mount, now + timing.mount_s * (not visit.read_files))
         mount.dry_at = max(now, mount.ready_at if not visit.read_files else now)
-        mount.dry_at += read_s(timing, visit.pending_bytes, len(visit.pending))
+        unread_bytes = visit.pending_bytes - visit.travelling_bytes
+        mount.dry_at += read_s(timing, unread_bytes, len(visit.pending) - len(visit.travelling))
         if len(visit.pending) <= FEW_PENDING:
             head = None if visit.read_files else 0
             for copy in visit.pending.values():
@@ -383,6 +389,10 @@ class Drives:
             elif turn and turn.blocked and turn.owner.is_live and stay:
                 mount.is_parked, turn.owner.parked = True, turn.owner.parked + 1
                 mount.look_at = now + self._scale.retry_s
+                break
+            elif turn and turn.is_adopted and visit.travelling and mount.dry_at > now:
+                # Its reads last only seconds, and a new leader's first steps have little room.
+                mount.look_at = now + FIRST_S
                 break
             else:
                 visit.more = False
@@ -555,7 +565,13 @@ class Drives:
         self._take_back(mount, keep=mount.asker)
         self._close(mount)
 
-    def level(self) -> None:
+    def tick(self) -> None:
+        reading = sum([bool(mount.visit.pending) for mount in self.mounts.values()])
+        idle_part, turns = max(1 - reading / self._scale.drives, 0), self._turns
+        turns.idle_part += (idle_part - turns.idle_part) / IDLE_TICKS
+        self._level()
+
+    def _level(self) -> None:
         """At the end, a cartridge that would outlast the rest gets the drive with least to read."""
         scale, books, files = self._scale, self._books, self._files
         most_bytes = scale.drives * files.total_bytes / max(len(files.cartridge_names), 1)

@@ -98,6 +98,10 @@ class Index:
         first = self.leading[0].item(self._row(min(task, self.count)))
         return list(compress(inputs, self.leading[1].data[first : first + len(inputs)]))
 
+    def home_of(self, task: int) -> int:
+        """Return the cartridge of a linked task's first lead, or -1 if that is not known."""
+        return -1 if self.home is None or task >= self.count else self.home.item(self._row(task))
+
     def series_of(self, task: int) -> slice | None:
         if self.series is None or task >= self.count:
             return None

@@ -78,9 +78,6 @@ class Order:
     def is_last(self) -> bool:
         return self._turns is None
 
-    def between(self, first: int, end: int) -> Ints:
-        return self._tasks[first:end]
-
     def first(self, marks: NDArray[np.uint8]) -> tuple[float, int] | None:
         """Return the turn and the task."""
         self.at = self._next(marks, self.at)
@@ -121,6 +118,7 @@ class Need:
     owed: dict[int, dict[int, float]] = field(default_factory=dict)  # cartridge: debt: its gain
     refusal: Refusal | None = None  # the last, until something is ordered for it
     stops_passed: int = 0  # in a row, for a sharer that was in the way
+    put_last: set[int] = field(default_factory=set)  # stops at which a sweep has left strays
     # If it is linked.
     linked: bool = False
     marks: NDArray[np.uint8] = field(default_factory=lambda: np.zeros(0, np.uint8))

@@ -24,6 +24,9 @@ ERRAND = 4  # mounts: a quick campaign's stop that reads for less time is opened
 RUN = 32  # mounts: a new sweep needs room to read for so long
 GAP = 8  # mounts: a sweep skips so long a stretch, if only longer campaigns read it
 HOLD = 16  # a mount is worth this many times its part of the drives' time, in time of the buffer
+DEAR = 0.8  # of the cap: as pins near this, no mount is worth a wait on disk
+HALVING_IDLE = 1 / 50  # of the drives: while so many stand idle, a mount is worth half as much
+FAR = 8  # times the drives: a task that is so many cartridges ahead is far off
 MAX_CARRIED = 64  # campaigns whose tasks one sweep opens
 MAX_EARLY = 2**12  # files that one mount books in passing
 SKIP_AFTER = 32  # files that a sweep leaves out one by one, before it looks ahead with arrays
@@ -48,6 +51,7 @@ class Turn:
     blocked: bool = False  # it has stopped for lack of room
     is_paused: bool = False  # or only so that the step is not long, and goes on in the next
     left_at: int | None = None  # where it began to leave files out for another's held tasks
+    left_strays: dict[Need, None] = field(default_factory=dict)  # the campaigns whose those are
     is_through: bool = False  # the sweep has reached the cartridge's end
     carries: dict[Need, bool] = field(default_factory=dict)  # whose tasks it opens
     welcome: Welcome = field(default_factory=Welcome)
@@ -262,6 +266,9 @@ class Reading:
             need = turn.campaigns[number]
             if not (need and self.waits(need, task, file)):
                 continue
+            if self._is_stray(turn, need, file):
+                turn.left_strays[need] = None
+                continue
             if need is not owner:
                 if need not in turn.welcome:
                     turn.welcome[need] = not room.is_backed_up(need, 1 / 2)
@@ -281,6 +288,21 @@ class Reading:
                     turn.left_at = turn.start
                 stopped = stopped if room.is_passable(found) else found
         return stopped
+
+    def _is_stray(self, turn: Turn, need: Need, file: int) -> bool:
+        """Return whether a production's task with one input would leave it on disk for a linked
+        task that is far off. It is cheaper to read the file for both then, or early.
+        """
+        if need.linked or need.is_request or turn.cartridge in need.put_last:
+            return False
+        if not self._room.line.rank or self._turns.is_quick(need):
+            return False
+        places, far = self._places(), FAR * self._scale.drives
+        return any(
+            other.index and places.get(other.index.home_of(task), 0) >= far
+            for other, task in self._books.claimants(file).tasks
+            if self.carries(turn, other)
+        )
 
     def waits(self, need: Need, task: int, file: int) -> bool:
         """Return whether the task, which this file leads, is unopened."""
@@ -309,7 +331,7 @@ class Reading:
                 for pair in pairs[: 4 * MAX_EARLY].tolist():
                     gap = places.get(pair & 0xFFFFFFFF, 0)
                     gaps[pair >> 32] = min(gap, gaps.get(pair >> 32, gap))
-        price = HOLD * scale.cap_bytes * scale.toll_s / scale.drives
+        price = self._mount_price()
         mean_bytes = self._files.total_bytes / len(self._files.cartridge_names)
         rank_s = mean_bytes / scale.bytes_per_s / scale.drives  # to move on by one rank
         for file in sorted(self._books.unbooked(gaps), key=gaps.__getitem__)[:MAX_EARLY]:
@@ -318,11 +340,22 @@ class Reading:
                 return
             self._room.pin(file, owner, 0)
 
+    def _mount_price(self) -> float:
+        """Return the bytes times seconds of the buffer that a mount is worth.
+
+        Room gets dearer as pins take it, and mounts get cheaper while drives stand idle.
+        """
+        scale = self._scale
+        left = max(1 - self._books.pinned_bytes / (DEAR * scale.cap_bytes), 0)
+        price = HOLD * scale.cap_bytes * scale.toll_s / scale.drives
+        return price * left / (1 + self._turns.idle_part / HALVING_IDLE)
+
     def _places(self) -> dict[int, int]:
         """Return the place in the line's order of each cartridge that is still to be swept."""
         rank, callers = self._room.line.rank, self._books.callers
         if (key := (id(rank), self._context.now // self._scale.tick_s)) != self._queue[0]:
-            self._queue = key, {it: n for n, it in enumerate(it for it in rank if callers.get(it))}
+            left = (it for it in rank if any(need.linked for need in callers.get(it, ())))
+            self._queue = key, {it: n for n, it in enumerate(left)}
         return self._queue[1]
 
     def look_ahead(self, need: Need, cartridge: int) -> None:

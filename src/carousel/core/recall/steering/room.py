@@ -37,8 +37,9 @@ MEMORY_DAYS = 7  # a site has requests for so long after the last one
 LATEST = 16  # campaigns, among which a new leader looks for that request
 WINDOW = 0.55  # of the usable room: a production's open tasks, on a site that has requests
 FEED = 1 / 8  # of the cap: what may be open there beyond the running tasks in any case
-PINS = 1 / 3  # of the usable room: the pins that a production may make beyond the line's width
+PINS = 1 / 3  # of the usable room: a production's pins, beyond what the line or the sweep needs
 AHEAD_PART = 3 / 4  # of what the width leaves: pins out of turn. The rest is for newcomers
+SWEPT = 5 / 8  # of the cap: what pins can reach, which is half and a third of what they leave
 NARROW = 1 / 4  # of the cap: a line that needs less leaves the sweeps free to go their own way
 IDLE = 3 / 4  # of the cap: no exception takes pins and backlogs past this
 EARLY, EARLY_ALONE = 1 / 16, 0.4  # of the cap: the limit of pins for early reads; without requests
@@ -401,17 +402,21 @@ class Room:
         return not self.room_for(need) or self.is_backed_up(need, part)
 
     def is_clogged(self, need: Need) -> bool:
-        return need.pinned_bytes > self.line.width_bytes + PINS * self.usable_bytes()
+        needed_bytes = max(self.line.width_bytes, self._sweep_bytes())
+        return need.pinned_bytes > needed_bytes + PINS * self.usable_bytes()
+
+    def _sweep_bytes(self) -> float:
+        """Return the pins that the sweeps' order needs. If it cannot fit, common files count."""
+        line, cap = self.line, self._scale.cap_bytes
+        fits = line.sweep_bytes <= SWEPT * cap
+        return min(line.sweep_bytes if fits else line.common_bytes, PINNED * cap)
 
     def may_pin(self, file: int) -> bool:
         """Return whether a drive may read the file in passing, for tasks that are not open."""
-        size, cap, pinned = (
-            self._files.size.item(file),
-            self._scale.cap_bytes,
-            self._books.pinned_bytes,
-        )
+        size, cap = self._files.size.item(file), self._scale.cap_bytes
+        most = EARLY * cap if self.has_requests() else EARLY_ALONE * cap + self._sweep_bytes() / 2
         return (
-            pinned + size <= (EARLY if self.has_requests() else EARLY_ALONE) * cap
+            self._books.pinned_bytes + size <= most
             and self._ahead_bytes() + self.line.width_bytes + size <= IDLE * cap
             and self.free_bytes - size >= self.lanes.kept_from(None)
             and not self._is_closed([file])
@@ -510,7 +515,8 @@ class Room:
     def _find_full(self, need: Need, pins: list[int]) -> Need | None:
         """Return another campaign that lacks the room to open the tasks for these pins."""
         for other in {it: None for file in pins for it in self._books.claimants(file).waiting}:
-            is_full = other is not need and other.has_opened and not self.room_for(other)
+            is_full = other is not need and other.has_opened
+            is_full = is_full and self.room_for(other) <= other.queue.task_bytes
             if is_full and not self.fits(need, other):
                 return other
         return None
@@ -663,10 +669,13 @@ class Room:
 
     def is_passable(self, refusal: Refusal) -> bool:
         """Return whether a sweep leaves the task out and goes on. It does not stop for the line
-        while a sharer holds the line up.
+        while a sharer holds the line up, or if the line goes across the tapes. Several passes, each
+        for the common files that fit, then take fewer mounts.
         """
         if refusal.cause in (Cause.PINS, Cause.TURN):
-            return bool(self._guarded.sharers_in_the_way())
+            more_bytes = self.line.common_bytes - self.line.width_bytes
+            is_across = more_bytes > PINNED * self._scale.cap_bytes
+            return is_across or bool(self._guarded.sharers_in_the_way())
         return refusal.cause in (Cause.SHARER, Cause.LIBRARY)
 
     def _is_crowded(self, sharer: Need) -> bool:

@@ -24,6 +24,7 @@ from carousel.core.recall.steering.turns import Turns
 from carousel.protocol.travel import hop_s
 
 WORTH = 96  # debts get a mount once the tasks that wait for them hold this part of the free room
+ERRANDS = 48  # cartridges with debts, for each drive that stays on errands
 NEAR = 2  # times the drives: a cartridge so near the route's head is swept when it has debts
 TRIES = 8  # the bound on every search
 MAX_OPENED_WHOLE = 4_096  # tasks of one stop
@@ -94,6 +95,13 @@ class Routes:
         return self._collect(need, may_have, is_pressed=True)
 
     # The route.
+
+    def put_last(self, need: Need, cartridge: int) -> None:
+        """A sweep has left strays there. Others will mostly have read them by the route's end."""
+        need.put_last.add(cartridge)
+        if (route := need.routes.get(self._media.libraries.of(cartridge))) and cartridge in route:
+            route.remove(cartridge)
+            route.append(cartridge)
 
     def _follow_route(
         self, need: Need, library: Library, may_have: MayHave
@@ -195,6 +203,8 @@ class Routes:
             return None
         free_bytes, is_roomy = self._reading.free_for(need), self._reading.may_sweep(need)
         best, chosen = (False, -1.0), None
+        if len(need.owed) > ERRANDS * (self._turns.errands + 1):
+            free_bytes = 0  # or debts would pile up while all drives sweep, and stop the sweeps
         for cartridge, files in need.owed.items():
             is_due = WORTH * (gain := sum(files.values())) > free_bytes
             if (is_due or is_pressed) and (is_due and is_roomy, gain) > best:

@@ -178,7 +178,7 @@ class Steering(Guarded):
         return note_joined if joiners or self._queues.swept else lambda demand: demand
 
     def prepare(self, plan: Proof) -> Callable[[], None]:
-        return partial(self._follow, plan, draw(plan))
+        return partial(self._follow, plan, draw(plan, self.room.line.rank))
 
     def _follow(self, plan: Proof, line: Line) -> None:
         self._put_in_force(plan)
@@ -407,7 +407,7 @@ class Steering(Guarded):
                 self.visitors.follow_the_visits()
             self.visitors.advance()
             if is_tick:
-                self.visitors.level()
+                self.visitors.tick()
             self._note_lack()
             visits.changed = False
         if self.lack is not Lack.NOTHING and not visits.open and not self.frozen:

@@ -48,6 +48,8 @@ class Turns:
         self.sleeping: dict[Need, None] = {}  # they have found no turn, the longest ago first
         self.unread_bytes = 0.0  # of all campaigns, at the last tick
         self.cut_part = 0.0  # of the recent sweeps
+        self.idle_part = 0.0  # of the drives, over the last hours
+        self.errands = 0  # drives that are on one, for a campaign that is not quick
         self.recheck = False  # there may be a new reason to cut a sweep short
         self._queues: dict[Library, dict[Party, list[_Entry]]] = defaultdict(dict)  # heaps
         self._tickets = count(1)
@@ -183,6 +185,8 @@ class Turns:
         is_heavy = need.party is not other.party and mine != Standing.LIGHT
         if is_heavy and self.weight(need) <= self.weight(other):
             return False
+        if self.is_quick(need) and other.haste_s > URGENT * self._scale.hour_s:
+            return True  # also in the other's last hours, when little is left of its need
         has_slack = not other.critical and other.patience_s > SOON_HOURS * self._scale.hour_s
         return self.outranks(need, other) or (need.starving and has_slack)
 
