@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 
 import pytest
 
+from carousel.core.recall.steering.routes import Routes
 from carousel.protocol.room import Intake
 from carousel.protocol.tape import TapeReport
 from carousel.sim.library import TapeService
@@ -47,15 +48,28 @@ class SlowLinks(Site):
     def __init__(self, table, journey_s, **site):
         self.journey_s, self.on_the_way, self.spans = journey_s, [], defaultdict(list)
         self.most_pending = self.most_to_one_node = 0
+        self.left = {}  # the visit, by copy
         super().__init__(table, **site)
         [self.tape] = (it for it in self.nodes if isinstance(it, TapeService))
-        self.tape.read_ended = self._set_out
+        self.tape.read_ended, visits = self._set_out, self.tape.drives.visits
+        self.tape.drives.visits = lambda: [self._with_those_on_the_way(it) for it in visits()]
+
+    def _with_those_on_the_way(self, visit):
+        visit.reads[:0] = (
+            read for _, read in self.on_the_way if self.left[read.copy] == visit.visit
+        )
+        return visit
 
     def _set_out(self, drive, read, start_s, end_s, aborted):
         del self.tape.reading[drive]
+        self.left[read.copy] = self.tape.drives.visit_in(drive)
         self.spans[drive].append((start_s, end_s))
         self.on_the_way.append((end_s + self.journey_s(read.file), read))
         self.tape.send(TapeReport(travelling=[read.file]))
+
+    def fail_over(self):
+        super().fail_over()
+        self.tape.send(TapeReport(travelling=[read.file for _, read in self.on_the_way]))
 
     def run(self, seconds):
         for _ in range(seconds):
@@ -79,6 +93,22 @@ def test_a_drive_goes_on_while_a_run_of_its_files_is_slow_to_arrive():
     site.submit("reco", each(range(200)), seconds=1)
     site.run(900)
     assert len(site.spans) == 2 and site.stood_s == 0
+
+
+def test_a_new_leader_that_has_no_room_at_first_keeps_the_cartridges_mounted(monkeypatch):
+    site = SlowLinks(tidy(200, 100), lambda file: 15, shares=(5,) * 4)
+    site.submit("reco", each(range(200)), seconds=1)
+    site.run(300)
+    site.fail_over()
+    times, pass_on = [], Routes.pass_on
+
+    def after_the_first_step(*question):
+        times.append(site.now)
+        return pass_on(*question) if site.now > times[0] else None
+
+    monkeypatch.setattr(Routes, "pass_on", after_the_first_step)
+    site.run(300)
+    assert times and not site.mounts and site.stood_s == 0
 
 
 def test_files_that_never_arrive_leave_room_for_other_orders():
