@@ -176,39 +176,98 @@ The drives read at 98.5% of their rate over the whole run, so the schedule has l
 `bench/real_helix.py` gives each task of `reco` its raw file, the calibration of its run, and one of 100 files of conditions. `calib` reads the calibrations too, and 5,000 requests come in ten weeks.
 The simulator has no steps and no delivery. So `bench/real_catalog.py` runs the same productions on three real coordinators, with TLS, 1,000 played workers and 20,000 slots.
 There, each output of `reco` is delivered, merged in tens and removed. A reduction sums the merged outputs, and a second one is submitted late. Three requests come a second, and the leader is killed once.
-All runs of this section shared 32 cores with a load of 40 to 80, so their CPU times are about twice a quiet machine's, and their wall times more.
+Unless a column says otherwise, these runs shared 32 cores with a load of 40 to 90. So their wall times say little about a quiet machine.
 
-### The schedule, at `3ad118a1`
+### The eight targets
 
-| simulated, seed 7201 | a tenth of the archive, with files of 2 GB |
-| --- | --- |
-| size | 4 PB, 2 million files, 2.9 million tasks, 500 requests |
-| took; the limit, days | 7.17; 6.67 |
-| took / limit | **1.07** |
-| drives had finished: half, 90%, last | 6.91, 6.92, 6.92 |
-| tasks of `reco` had committed: the same | 3.49, 6.26, 7.17 |
-| drives: reading; reading again; mounting; moving; waiting | 95.6; 0.2; 3.0; 1.0; 0.1% |
-| mounts, for each cartridge | 4.3 |
-| slots: in attempts that won; that lost; without a task | 77; 2; 21% |
-| the buffer: mean; peak | 12; 24% |
-| a request: typical; slowest 1%, minutes | 11.6; 20.2 |
+*Before* is `81d249f5`. Each figure is one run unless it is a range. The linked entries have the commands, and say which late changes a figure predates.
 
-Half of the loss is the last 0.25 days, in which the last tasks run and are retried. That does not grow with the archive.
-The run with 20 million files took 100 CPU-seconds for each simulated day, and was stopped on day 6. `reco` then had 1.61 million commits, of the 1.80 that the drives allow. The buffer had risen to 42%, and there were 350 mounts a day.
+| | before | now | target | what stands in the way |
+| --- | --- | --- | --- | --- |
+| `templates`, over its bound | 1.46 | 1.003 | 1.03 | |
+| any site, over 0.5.0 | up to 1.5 | sites of joins: up to **1.06**. Corners: up to 0.99. 100 random sites: up to **1.48** | 1.02 | In `crosswise` the drives idle for 15% of the time, against 9%. In `farms`, 13% of the cap waits for a second campaign's task ([joins](joins.md#what-stands-in-the-way)). The worst random sites were not traced |
+| `scattered`, days | 76.7; 77.4 on the seed of the next column | **72.7** | 70 | It takes 50,252 mounts. Even with 40% of the cap for early reads, an estimate gives 30,000 errands and 70.8 days ([joins](joins.md#what-stands-in-the-way)) |
+| bad weeks: pace; p99 stretch | up to 1.64; up to 6 | up to **1.28**; up to **2.3**, on other seeds | 1.15; 2 | The divisor allows nothing for sickness. Without theirs, `sky` and `seismic` have 1.11 and 1.12. The 2.3 came from a production in its last hour, and fell to 1.3 with a rule that is now in force ([lanes](lanes-without-idle-room.md#what-stands-in-the-way-of-the-pace)) |
+| 20 million tasks with shared files: from `submit` to the first commit, s | over 240 | **22 to 28**; as three task tables, **185** | 15 | Five steps of the core take 8 CPU-s in a row, after 5 to 7 s to resolve and store the list. No run was on a quiet machine ([first commit](first-commit.md#what-is-left)). Task tables took about 130 s to be recorded, which was not looked into |
+| commits a second, with three inputs and a step | 3,509 to 4,121 | **6,313 to 8,312**; with delivery and a crowd, **4,123** | 20,000 | The target leaves 50 µs of one core for a commit. The leader takes about 95, with a flat profile, and one input alone costs 52 ([commits](commits-with-shared-inputs.md#what-stands-in-the-way)) |
+| a failover with 200 million files and 10,000 campaigns, s | 9.2 | 4.2 to 5.0; if the request needs tape, **5.1 to 6.4** | 5 | The loop makes 2 s of passes over all campaigns before the first attempt ([first commit](first-commit.md#a-failover-beside-10000-campaigns)) |
+| files of 2 GB on 24 drives, with two kills, GB/s | not run | [6.93](files-on-their-way.md#on-204-machines) | 6.9 | |
 
-### The catalog, at `35bca84f`
+### The schedule
 
-| 20 million files, 29 million tasks | |
-| --- | --- |
-| `inventory add` | 45 s |
-| from `submit`: until it was recorded; answered; `reco` was active; its first commit | 139; 196; 225; 268 s |
-| commits a second, then | about 2,000 |
-| no read after the leader was killed | **110 s** |
-| the leader's memory: steady; while it plans | 6.3; 14.9 GB |
-| its longest turn | 0.6 CPU-s |
+| simulated, seed 7201 | a tenth, at `3ad118a1` | a tenth, at `dc6aa4e6` | the whole archive in files of 40 GB, at `3ad118a1` |
+| --- | --- | --- | --- |
+| size | 4 PB, 2 million files, 2.9 million tasks, 500 requests | the same | 40 PB, 1 million files, 1.5 million tasks, 5,000 requests |
+| took; the limit, days | 7.17; 6.67 | 7.23; 6.67 | 76.02; 66.74 |
+| took / limit | **1.07** | **1.08** | **1.14** |
+| drives had finished: half, 90%, last | 6.91, 6.92, 6.92 | 6.90, 6.91, 6.91 | 75.98, 75.99, 75.99 |
+| tasks of `reco` had committed: the same | 3.49, 6.26, 7.17 | 3.48, 6.25, 7.23 | 38.17, 68.59, 76.02 |
+| drives: reading; reading again; mounting; moving; waiting | 95.6; 0.2; 3.0; 1.0; 0.1% | 95.7; 0.3; 3.1; 0.9; 0.1% | 87.0; 3.3; 6.2; 3.0; 0.5% |
+| mounts, for each cartridge | 4.3 | 4.3 | 9.8 |
+| slots: in attempts that won; that lost; without a task | 77; 2; 21% | 77; 2; 21% | 71; 2; 28% |
+| the buffer: mean; peak | 12; 24% | 11; 21% | 56; 74% |
+| a request: typical; slowest 1% | 11.6; 20.2 minutes | 11.8; 20.2 minutes | 22.6 minutes; **41 days** |
+| the simulation's CPU-minutes | 24 | 19 | 32 |
 
-The leader was the limit, and slots were mostly without a task. Half of its loop went to the steering, and most of that to opening tasks one at a time.
-The run also found that [a long plan split a `submit`](bugs/long-plan-splits-a-submit.md).
+The referee found no violation. Its limit leaves out the requests' own drive time. No column has the [later rules for pins](joins.md).
+
+- **In the tenth, half of the loss is the tail:** 0.25 to 0.32 days after the last read, in which the last tasks run and are retried. That does not grow with the archive.
+- **In the whole archive, the drives are busy, and an eighth of their time is not first reads.** Each run is striped over eight cartridges, so most tasks need a calibration from another tape.
+- **913 of its 5,000 requests waited for over a day,** all but one from the third week on. It looks like [the known ceiling on stakes](bugs/stakes-fill-the-buffer.md), but was not traced. These requests are 20 times as large as with files of 2 GB.
+- At `af45daa4` the third column was run to day 31. `reco` had 407,493 commits, against 407,182, so it had gained nothing.
+
+**The run with 20 million files did not end.** It took 100 CPU-seconds for each simulated day, even with a tick of 40 s, and was stopped on day 6.
+`reco` then had 1.61 million commits, of the 1.80 that the drives allow. The buffer had risen to 42%, and there were 350 mounts a day.
+With the tick of a few seconds that short requests bring, `Mirroring._review` took 48% of the tenth's simulation at `3ad118a1`. It judges every mirror at each look. It is under 3% of a real leader's work, so it was left.
+
+### The catalog
+
+| | 20 million files, at `35bca84f` | the same, at `af45daa4` with the fix below | 120,000 files, at `25d2ede2`, on a quiet machine |
+| --- | --- | --- | --- |
+| `inventory add`, s | 45 | 47 | 0.9 |
+| from `submit`: until it was answered; the first commit of `reco`, s | 196; 268 | 168; 185 | 3.7; 5.2 |
+| commits before the run was stopped | about 800,000 | 826,271 | 176,493 |
+| commits a second | about 2,000 until the kill | 1,674 | 4,123 |
+| tasks of `reco` had committed: half, 90%, last, s | | | 29, 45, 52 |
+| outputs were delivered: the same | | | 29, 45, 52 |
+| the last task of `merge`; of `total`; of the late reduction, s | | | 53; 55; 56 |
+| a commit's wait: typical; slowest 1%, s | | 1.5; 6.2 | 0.7; 1.9 |
+| a request, until its last commit: the same | | 31; 175 | 3.9; 12 |
+| after the leader was killed: no commit at all; none of `reco`, s | not known; **110** | 3.3; **26** | 1.5; 1.5 |
+| slots ran tasks | | 6% | 18% |
+| the leader's loop: steering; dispatch and commits; delivery; steps | | 9; 6; 3; 4% | 17; 19; 14; 9% |
+| all its other work; waiting, also for a core | | 25; 54% | 30; 10% |
+| its CPU time for each commit, µs | | 393 | 247 |
+| its longest turn, CPU-s | 0.6 | 0.7 | under 0.5 |
+| its peak memory, GB | 14.9 | 11.0 | 0.6 |
+
+**The leader is the limit, and no one part of it.** At 20,000 commits a second, the third column's productions would take 9 s, and they took 57. The step, the reductions and delivery kept up, so there is no tail but their last rounds.
+Helix itself needs only five commits a second. The 247 µs include the start, the failover and the requests.
+
+In the last two columns, every check held. Each acknowledged commit was in its manifest, each task got its own files, and no file or output went before its last reader. No output was read twice by a step, and `audit` found nothing.
+That every output is read, delivered and removed can only be checked once a run has ended. That held with 40,000 files. Delivery and deletion of millions were not reached: at most 495,000 outputs were delivered, and 657,000 removed.
+
+The first column found that [a long plan split a `submit`](bugs/long-plan-splits-a-submit.md). Its outputs were not checked.
+
+### Random sites
+
+These are days over those of 0.5.0, from `bench/compare.py SEED --no-deadlines`, on seeds from 6100 up. The last row's seeds include the two that its cures were made for.
+
+| | sites | geometric mean | median | over 1.02 | the worst |
+| --- | --- | --- | --- | --- | --- |
+| `3ad118a1` | 28 | 1.042 | 1.00 | 9 | 1.41 on 6117, 1.31 on 6118, 1.21 on 6104 |
+| `25d2ede2` | 24, and one that did not end | 1.104 | 1.00 | 8 | **5.58** on 6108, 1.44 on 6118, 1.40 on 6117 |
+| with the rules for pins, and two cures | 100 | 1.021 | 1.00 | 25 | 1.48 on 6136, 1.47 on 6118, 1.40 on 6151, 1.35 on 6117 |
+
+The second row found that [a wide order outlasted its block](bugs/wide-order-outlasts-its-block.md), and that [a slow production got no room](bugs/slow-production-gets-no-room-beside-pins.md). No test had shown either, so run these sites after any change of the steering.
+Sites 6117 and 6118 both have long tasks, and pools that come and go.
+
+### What went wrong in measuring
+
+- The first played drives left a cartridge before a busy leader could order more. The first column of the catalog's table has those.
+- The played nodes answered `audit` in the wrong layout, which showed only while files were staged. That cost the checks of one large run, and six runs on a quiet machine.
+- Five of the next six quiet runs were cut off by a time limit that was too short. So the quiet column is one run, the quickest, and has no *before*.
+- The judge first called 10,000 files and outputs removed too soon. Their readers had committed as the played workers were stopped, so no verdict was on record. Such a task is now judged by its start.
 
 ## The questions that needed separate machines
 
