@@ -53,14 +53,3 @@ def test_a_file_that_is_announced_again_gets_no_second_attempt(site, monkeypatch
     site.finish()
     assert len(site.floods) > 2 * FILES
     assert site.fates == {("single", "committed"): FILES}
-
-
-def test_tasks_whose_shared_input_is_there_are_not_counted_down(site, monkeypatch):
-    counted, count_down = [], TaskQueues._count_down
-    monkeypatch.setattr(
-        TaskQueues, "_count_down", lambda *all: counted.append(0) or count_down(*all)
-    )
-    site.submit("calibrated", [[file, 0] for file in range(1, FILES)])
-    site.finish()
-    assert site.fates == {("calibrated", "committed"): FILES - 1}
-    assert len(counted) < FILES / 3

@@ -259,23 +259,12 @@ class TaskQueues:
         wide = readers.counts(files) > WIDE_READERS
         for campaign, inputs, tasks in readers.of(files[~wide]):
             queue = self.all[campaign]
-            plain = queue.live and not (queue.held or queue.resting)
-            plain = plain and 2 * len(tasks) >= self._buffer.portions.flood
-            if plain and queue.single:
+            plain = queue.live and queue.single and not (queue.held or queue.resting)
+            if plain and 2 * len(tasks) >= self._buffer.portions.flood:
                 self._list(queue, tasks)
-                continue
-            # If a task comes twice or is being counted down, its inputs' order sets its place.
-            listed = tasks.tolist()
-            if (
-                plain
-                and len(its := set(listed)) == len(listed)
-                and queue.missing.keys().isdisjoint(its)
-            ):
-                self._list(queue, tasks)
-                left = queue.place[tasks] == 0
-                inputs, listed = inputs[left], tasks[left].tolist()
-            pairs = zip(range(len(listed)), repeat(campaign), listed)
-            self._arrived(pairs, self._files.size[inputs].tolist())
+            else:
+                pairs = zip(range(len(tasks)), repeat(campaign), tasks.tolist())
+                self._arrived(pairs, self._files.size[inputs].tolist())
         self._take_wide(files[wide].tolist())
 
     def _arrived(self, pairs: Iterable[Pair], sizes: list[int]) -> None:
