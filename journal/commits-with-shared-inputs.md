@@ -42,7 +42,7 @@ The five variants shared one core. Each row includes those above it.
 **Batches.** [The earlier entry](sweeps-in-batches.md) said that linked tasks cannot be batched, since each makes pins. That is false for a task whose shared inputs are booked. A file is *plain* if it is all that each of its readers lacks, and booking it pins nothing.
 The guard is still asked about every file. A look at one row comes first, so that sites like `joined` do not pay for tries that fail. What that look costs them was not measured.
 
-**The flood.** It cut its own part from 2.4 to 1.4 µs, and was meant to change no decision. It does change some, perhaps because it spends the allowance. That run then met more refusals, and had one call of 421 ms against 125. Neither was explained, and only one seed was run. The change is the first to reconsider.
+**The flood.** It cut its own part from 2.4 to 1.4 µs, and was meant to change no decision. It does change some, perhaps because it spends the allowance. That run then met more refusals, and had one call of 421 ms against 125. Neither was explained, and only one seed was run. So it was taken out again. Its last commit is `25d2ede2`, and the figures below were taken with it.
 
 **Refusals.** While a sharer is backed up, a sweep or a route asks about hundreds of tasks in a row. `RememberingRoom` keeps the two answers that depend only on the campaigns. Alone, that took 110 µs to 92, and 86 to 76 with one input and a step of one output a task.
 Every remembered answer was compared with a fresh one throughout tests/core/recall, and none differed. 200 seeded trials kept their digests.

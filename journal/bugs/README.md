@@ -19,7 +19,6 @@ Names that begin with `r` and a number were known from earlier entries.
 | [stakes-fill-the-buffer](stakes-fill-the-buffer.md) | Requests for the files of a chain of tasks can wait for days. The crawl of the whole site is cured by a ceiling on stakes |
 | [r18-forecasts-are-early](r18-forecasts-are-early.md) | Forecasts can be far too early |
 | [r19-why-misses](r19-why-misses.md) | `why` sometimes omits the remedy that helps, or names one that does not |
-| [order-for-an-outage-stays](order-for-an-outage-stays.md) | An order that was made for an outage stayed, and filled the buffer |
 | [r20-paused-campaign-stops-sharer](r20-paused-campaign-stops-sharer.md) | A paused campaign stops a healthy one that shares its inputs |
 | [r21-newcomer-waits](r21-newcomer-waits.md) | An urgent newcomer waits for most of an older campaign whose half-read tasks keep the buffer full |
 | [r24-power-cut-needs-operator](r24-power-cut-needs-operator.md) | With three witnesses, a power cut that one coordinator and one witness do not survive needs an operator |
@@ -1317,8 +1316,8 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [remainder-keeps-the-old-calibration](remainder-keeps-the-old-calibration.md) | A remainder kept the old calibration beside a new `shared`, and lost its table's columns |
 | [remainder-of-a-redo-loses-its-columns](remainder-of-a-redo-loses-its-columns.md) | The remainder of a redo lost its task table's columns |
 | [lanes-slow-healthy-campaigns](lanes-slow-healthy-campaigns.md) | The lanes slow healthy campaigns |
-| [wide-order-outlasts-its-block](wide-order-outlasts-its-block.md) | A wide order outlasts the block that it was made for (open) |
 | [slow-production-gets-no-room-beside-pins](slow-production-gets-no-room-beside-pins.md) | A slow production gets no room beside many pins (open) |
+| [wide-order-outlasts-its-block](wide-order-outlasts-its-block.md) | A wide order outlasts the block that it was made for |
 | [idle-simulation-wakes-for-mirrors](idle-simulation-wakes-for-mirrors.md) | An idle simulation woke for mirrors without end |
 | [watchdog-blames-a-crowd](watchdog-blames-a-crowd.md) | The watchdog took a crowd for one long turn |
 | [long-plan-splits-a-submit](long-plan-splits-a-submit.md) | Campaigns of one `submit` started apart, if their plan took over a minute |

@@ -3,9 +3,11 @@
 import pytest
 
 from carousel.core.catalog.records import TaskState
+from carousel.core.plan.blocked import with_blocked_last
+from carousel.core.plan.proof import prove
 from carousel.protocol.commands import HoldCartridge, Limit
 from tests.support.scheduler import FILE_BYTES, Site, each, groups, inventory, tidy
-from tests.support.tight_sites import finish, shares, tasks_in
+from tests.support.tight_sites import demand, finish, shares, tasks_in
 
 POOLS = {"grid": (3, 4), "gpu": (1, 1)}
 
@@ -60,3 +62,18 @@ def test_the_free_room_moves_to_one_node_for_a_file_that_finds_no_gap():
     finish(site, "healthy", 5_000)
     site.wait(60)
     assert shares(site) == [100] * 3
+
+
+def order_beside_a_halted_campaign(others):
+    plan = prove(demand(tidy(200), [groups(range(80), 2), *others], shares=(100,)))
+    assert plan.fallback.campaign[0] == 0 and plan.fallback.need_bytes <= 4 * FILE_BYTES
+    return with_blocked_last(plan, frozenset({0}), prove)
+
+
+def test_a_sharer_gets_no_order_that_would_fill_the_buffer_for_a_halted_campaign():
+    assert order_beside_a_halted_campaign([groups(range(80), 2)]) is None
+
+
+def test_a_campaign_that_shares_nothing_goes_first_though_a_sharer_may_not():
+    order = order_beside_a_halted_campaign([groups(range(80), 2), groups(range(80, 200), 2)])
+    assert order.fallback.campaign[0] == 2 and order.fallback.need_bytes <= 4 * FILE_BYTES

@@ -12,6 +12,8 @@ from carousel.core.plan.joins import Joins, has_joins
 from carousel.core.plan.proof import Proof, Prover
 
 MAX_TRIED_ALONE = 4  # each takes a search of the fixed orders
+# A new order may be wider than this part of the buffer, or than so many old ones, but not both.
+WIDE_FRACTION, WIDER = 1 / 2, 8
 
 
 def with_blocked_last(plan: Proof, halted: frozenset[int], prove: Prover) -> Proof | None:
@@ -32,6 +34,8 @@ def with_blocked_last(plan: Proof, halted: frozenset[int], prove: Prover) -> Pro
         proof = find_fallback(demand, joins)
         if not (proof and proof.fixed and len(proof.splits) >= len(old.splits)):
             continue
+        if proof.need_bytes > max(WIDE_FRACTION * sum(proof.splits[0]), WIDER * old.need_bytes):
+            continue  # it would stay in force, and fill the buffer long after the block has ended
         if not joins.put_last()[proof.turn.argmin()] and (
             (proof.campaign[0], proof.task[0]) != (old.campaign[0], old.task[0])
         ):
