@@ -1316,7 +1316,7 @@ Each says if it is still open. [The README](../../README.md#known-issues) lists 
 | [remainder-keeps-the-old-calibration](remainder-keeps-the-old-calibration.md) | A remainder kept the old calibration beside a new `shared`, and lost its table's columns |
 | [remainder-of-a-redo-loses-its-columns](remainder-of-a-redo-loses-its-columns.md) | The remainder of a redo lost its task table's columns |
 | [lanes-slow-healthy-campaigns](lanes-slow-healthy-campaigns.md) | The lanes slow healthy campaigns |
-| [slow-production-gets-no-room-beside-pins](slow-production-gets-no-room-beside-pins.md) | A slow production gets no room beside many pins (open) |
+| [slow-production-gets-no-room-beside-pins](slow-production-gets-no-room-beside-pins.md) | A slow production gets no room beside many pins |
 | [wide-order-outlasts-its-block](wide-order-outlasts-its-block.md) | A wide order outlasts the block that it was made for |
 | [idle-simulation-wakes-for-mirrors](idle-simulation-wakes-for-mirrors.md) | An idle simulation woke for mirrors without end |
 | [watchdog-blames-a-crowd](watchdog-blames-a-crowd.md) | The watchdog took a crowd for one long turn |

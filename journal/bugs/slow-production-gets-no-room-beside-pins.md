@@ -1,11 +1,11 @@
 # A slow production gets no room beside many pins
 
-**Open.** A model engineer found it with `bench/compare.py 6102 --no-deadlines`. That site took 25.2 days. Since [the lanes were changed](../lanes-without-idle-room.md), it has not ended within 600 CPU-seconds.
+A model engineer found it with `bench/compare.py 6102 --no-deadlines`. That site took 25.2 days. After [the lanes were changed](../lanes-without-idle-room.md), it did not end within 600 CPU-seconds.
 From day 15 to day 28, where the trace stops, pins have 74% of the cap and hardly a drive reads. Whether it ends is not known.
 
 **Cause.** A slow production leaves 3/16 of the cap to a quick one. That is now counted beyond the door, which makes a quarter. Pins may take the other three quarters, so the slow production has only its lane.
 
-**A cure, not yet taken.** [keep_beside_pins.patch](../../bench/alternatives/keep_beside_pins.patch) adds the door only while pins have at most half of the cap. Never adding it fails the test of site 1044.
+**Fix.** `Room` adds the door only while pins have at most half of the cap. Never adding it fails the test of site 1044.
 With it and `no_wide_orders.patch`, site 6102 takes 21.6 days, site 1044 is unchanged, and tests/core/recall and tests/core/plan pass. The trials were not run.
 
 **Test.** None yet. The command above shows it.

@@ -346,7 +346,9 @@ class Room:
         left = (times * free - opened) / (1 + times)
         if quickest and self._run_s(need) > SLOWER * self._run_s(quickest):
             kept = KEEP * cap - quickest.opened_bytes - quickest.pinned_bytes
-            left = min(left, free - self.lanes.door_bytes - kept)
+            if self._books.pinned_bytes <= PINNED * cap:  # or the slow would have no room at all
+                kept += self.lanes.door_bytes
+            left = min(left, free - kept)
         if not self.has_requests():
             return left
         window = WINDOW * (self.usable_bytes() + need.backlog_bytes)
