@@ -6,6 +6,6 @@ From day 15 to day 28, where the trace stops, pins have 74% of the cap and hardl
 **Cause.** A slow production leaves 3/16 of the cap to a quick one. That is now counted beyond the door, which makes a quarter. Pins may take the other three quarters, so the slow production has only its lane.
 
 **Fix.** `Room` adds the door only while pins have at most half of the cap. Never adding it fails the test of site 1044.
-With it and `no_wide_orders.patch`, site 6102 takes 21.6 days, site 1044 is unchanged, and tests/core/recall and tests/core/plan pass. The trials were not run.
+With it and [the limit on wide orders](wide-order-outlasts-its-block.md), site 6102 takes 21.6 days, and site 1044 is unchanged.
 
-**Test.** None yet. The command above shows it.
+**Test.** `tests/core/recall/test_room_beside_pins.py` checks the budget alone. Only the command above shows the stall.
