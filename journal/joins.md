@@ -110,3 +110,14 @@ Paying debts sooner did little, since a debt can only be paid when a drive falls
 | `bench/real_helix.py` with a million files | Not mended. In its first 0.7 day, 400 of 790 mounts were errands for leads on far cartridges, and 245 were for requests. |
 
 No quick test guards the drives that stay on errands, or the last order's standing. `bench/schedule.py scattered` and `bench/joins.py` show those.
+
+## What the full run of the tests found
+
+The tests of forecasts and of `why` had not been run with these changes. Switching the new rules off one at a time found the cause of each failure. The figures above predate both cures.
+
+| Test | Cause | Cure |
+| --- | --- | --- |
+| An urgent campaign behind half-read tasks ends in its range | It could make no pins while the older campaign lacked room for one task, and ended 11% later than without that rule | That rule holds back no campaign of a higher priority |
+| A chain holds up no task through one that has committed | Beside a stalled sharer, the pins that the sweeps' order needs were never freed. They filled 82% of the buffer, where 62% is allowed | Sweeps get no such pins while a production that shares files is stalled |
+
+Asking whether a sharer is in the line's way did not cure the second.

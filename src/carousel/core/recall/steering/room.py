@@ -7,18 +7,18 @@ import numpy as np
 
 from carousel.core.buffer.copies import Buffer
 from carousel.core.catalog.paged_out import start_and_size
-from carousel.core.catalog.records import TaskState
 from carousel.core.context import Context
 from carousel.core.plan.demand import Ints, distinct
 from carousel.core.recall.guarded import Guarded
 from carousel.core.recall.media import Media
 from carousel.core.recall.report import Cause
 from carousel.core.recall.steering.books import Books
+from carousel.core.recall.steering.idle_pins import resting_and_held_bytes, unweighed_bytes
 from carousel.core.recall.steering.lanes import DOOR, Lanes
 from carousel.core.recall.steering.line import Line, first_of, head_of
 from carousel.core.recall.steering.needs import WAITING, Account, Need, Refusal
 from carousel.core.recall.steering.scale import Scale
-from carousel.core.tasks.attempts import NOT_STARTED, TaskQueue
+from carousel.core.tasks.attempts import NOT_STARTED
 from carousel.core.tasks.blame import BREAKER_TASKS
 from carousel.core.tasks.queues import MAX_READY, TaskQueues
 
@@ -185,16 +185,16 @@ class Room:
         else:
             need.account.backlog_bytes += need.backlog_bytes - queue.held_bytes
         self.credit(need)
-        is_unweighed = need.is_request and _unweighed_bytes(queue) > 0
+        is_unweighed = need.is_request and unweighed_bytes(queue) > 0
         return need.opened_bytes > 0 or bool(need.owed) or is_unweighed
 
     def _charge_party(self, request: Need) -> None:
         """Requests that can run share a limit only on what waits for a slot."""
         queue, party, backlog_bytes = request.queue, request.party, request.backlog_bytes
-        idle_bytes = backlog_bytes if self._is_kept_back(request) else _waits_for_more(queue)
+        idle_bytes = backlog_bytes if self._is_kept_back(request) else resting_and_held_bytes(queue)
         request.account = self.account_of(request)
         request.account.backlog_bytes += backlog_bytes - idle_bytes * (not queue.stalled)
-        party.open_bytes += request.opened_bytes + _unweighed_bytes(queue)
+        party.open_bytes += request.opened_bytes + unweighed_bytes(queue)
         party.idle_bytes += idle_bytes
         if queue.stalled and not queue.failing:
             party.stalled_bytes += backlog_bytes - queue.held_bytes
@@ -394,7 +394,7 @@ class Room:
         """Yield those requests of its party."""
         kin = (it for it in self.busy if it.party is need.party and it.is_request and it.is_live)
         kin = (it for it in kin if it is not need and it.backlog_bytes)
-        return (it for it in kin if self._is_kept_back(it) or _waits_for_more(it.queue))
+        return (it for it in kin if self._is_kept_back(it) or resting_and_held_bytes(it.queue))
 
     def is_full(self, need: Need, part: float) -> bool:
         if self.is_at_limit(need):
@@ -409,6 +409,8 @@ class Room:
 
     def _sweep_bytes(self) -> float:
         """Return the pins that the sweeps' order needs. If it cannot fit, common files count."""
+        if any(it.queue.stalled and self.shared_bytes(it) for it in self.productions):
+            return 0  # no sweep may read its files, so the pins beside them would stay
         line, cap = self.line, self._scale.cap_bytes
         fits = line.sweep_bytes <= SWEPT * cap
         return min(line.sweep_bytes if fits else line.common_bytes, PINNED * cap)
@@ -517,8 +519,8 @@ class Room:
     def _find_full(self, need: Need, pins: list[int]) -> Need | None:
         """Return another campaign that lacks the room to open the tasks for these pins."""
         for other in {it: None for file in pins for it in self._books.claimants(file).waiting}:
-            is_full = other is not need and other.has_opened
-            is_full = is_full and self.room_for(other) <= other.queue.task_bytes
+            least_bytes = other.queue.task_bytes if other.priority >= need.priority else 0
+            is_full = other is not need and other.has_opened and self.room_for(other) <= least_bytes
             if is_full and not self.fits(need, other):
                 return other
         return None
@@ -781,18 +783,6 @@ class Room:
         else:
             first = need.order.first_unpassed(need.marks) if need.order else None
         return (first[0], need, first[1]) if first else None
-
-
-def _waits_for_more(queue: TaskQueue) -> float:
-    """Return about what its held and resting tasks pin."""
-    return queue.held_bytes + queue.resting_bytes * queue.distinct
-
-
-def _unweighed_bytes(queue: TaskQueue) -> float:
-    """Return about what tasks pin that have just failed, and are in no backlog yet."""
-    is_new = queue.held and not queue.held_bytes
-    held = queue.campaign.facts.counts[TaskState.HELD] if is_new else 0
-    return (held + min(len(queue.parked), BREAKER_TASKS) * (not queue.failing)) * queue.task_bytes
 
 
 def request_bytes(context: Context, priority: int) -> float:
