@@ -404,13 +404,13 @@ class Room:
         return not self.room_for(need) or self.is_backed_up(need, part)
 
     def is_clogged(self, need: Need) -> bool:
-        needed_bytes = max(self.line.width_bytes, self._sweep_bytes())
+        # No order can put the files of such a campaign last, so the pins beside them would stay.
+        is_stopped = any(it.queue.stalled and not it.linked for it in self.productions)
+        needed_bytes = max(self.line.width_bytes, 0 if is_stopped else self._sweep_bytes())
         return need.pinned_bytes > needed_bytes + PINS * self.usable_bytes()
 
     def _sweep_bytes(self) -> float:
         """Return the pins that the sweeps' order needs. If it cannot fit, common files count."""
-        if any(it.queue.stalled and self.shared_bytes(it) for it in self.productions):
-            return 0  # no sweep may read its files, so the pins beside them would stay
         line, cap = self.line, self._scale.cap_bytes
         fits = line.sweep_bytes <= SWEPT * cap
         return min(line.sweep_bytes if fits else line.common_bytes, PINNED * cap)
