@@ -134,12 +134,15 @@ def _ends_as_soon(look: Look, queue: TaskQueue) -> bool:
     times = queue.times
     if not times.samples or queue.open_tasks > MAX_TIMED:
         return False
-    started, longest_s = list[float](), 0.0
+    started, longest_s, took_s = list[float](), 0.0, sorted(times.samples)
+    # The slowest of n attempts takes about as long as the slowest n-th of the earlier ones.
+    slowest_s = took_s[-1 - (len(took_s) - 1) // (len(queue.runs) + 1)]
+    further_s = max(slowest_s - times.mean_s, 0)
     for run in (its[-1] for its in queue.runs.values()):
         left_s = times.mean_for(run.input_bytes)
         if run.started != NOT_STARTED:
             started.append(left_s := max(run.started + left_s - look.now, 0))
-        longest_s = max(longest_s, left_s)
+        longest_s = max(longest_s, left_s + further_s)
     waiting = queue.open_tasks - len(started)
     return 0 < waiting <= len(started) and sorted(started)[waiting - 1] + times.mean_s < longest_s
 

@@ -24,6 +24,7 @@ ERRAND = 4  # mounts: a quick campaign's stop that reads for less time is opened
 RUN = 32  # mounts: a new sweep needs room to read for so long
 GAP = 8  # mounts: a sweep skips so long a stretch, if only longer campaigns read it
 HOLD = 16  # a mount is worth this many times its part of the drives' time, in time of the buffer
+DEAR = 0.8  # of the cap: as pins near this, no mount is worth a wait on disk
 HALVING_IDLE = 1 / 50  # of the drives: while so many stand idle, a mount is worth half as much
 FAR = 8  # times the drives: a task that is so many cartridges ahead is far off
 MAX_CARRIED = 64  # campaigns whose tasks one sweep opens
@@ -342,11 +343,12 @@ class Reading:
     def _mount_price(self) -> float:
         """Return the bytes times seconds of the buffer that a mount is worth.
 
-        Mounts get cheaper while drives stand idle.
+        Room gets dearer as pins take it, and mounts get cheaper while drives stand idle.
         """
         scale = self._scale
+        left = max(1 - self._books.pinned_bytes / (DEAR * scale.cap_bytes), 0)
         price = HOLD * scale.cap_bytes * scale.toll_s / scale.drives
-        return price / (1 + self._turns.idle_part / HALVING_IDLE)
+        return price * left / (1 + self._turns.idle_part / HALVING_IDLE)
 
     def _places(self) -> dict[int, int]:
         """Return the place in the line's order of each cartridge that is still to be swept."""
